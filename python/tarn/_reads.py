@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 
 # With these, code can reach its arguments by other means than their names.
 REFLECTION = {"_getframe", "breakpoint", "currentframe", "eval", "exec", "locals", "stack", "super", "vars"}
+# And with these, those of any frame that it has found.
+REFLECTION |= {"f_locals", "getargvalues"}
 FIELD = "_tarn_field"
 
 

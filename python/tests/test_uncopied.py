@@ -2,12 +2,15 @@
 
 import dataclasses
 import operator
+import sys
 import weakref
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
 import pytest
 import tarn
+from known_issues import expect, known_issue
 from tarn import _hints, _reads
 from tarn.testing import TestRun
 
@@ -70,6 +73,14 @@ def assigns(it: Any) -> None:
     it.table = {}
 
 
+def looks_back(it: Any) -> None:
+    try:
+        raise ValueError
+    except ValueError as error:
+        traceback: Any = error.__traceback__
+        traceback.tb_frame.f_locals["it"].inner.items.append(9)
+
+
 def renames(it: Any) -> Any:
     other = it
     return other.inner
@@ -100,14 +111,19 @@ def test_a_function_that_may_do_more_has_none(function: Any) -> None:
         lambda it: it.table.pop("n"),
         lambda it: it.inner.n and it.inner.__setattr__("n", 9),
         assigns,
+        looks_back,
     ],
 )
 def test_a_filter_or_a_key_cannot_change_its_record(meddle: Callable[[Any], Any]) -> None:
     job = tarn.Job("test")
-    records = job.source("in", int).map(outer_of)
-    records.filter(meddle, name="meddle").filter(lambda _: False, name="none").sink("out")
-    records.key_by(meddle).process(lambda it, _: it, state=tarn.State, name="pass").sink("out")
-    assert written(job, 1) == [{"inner": {"n": 1, "items": [1]}, "table": {"n": 1, "items": [1]}}]
+    numbers = job.source("in", int)
+    # Each has a record of its own, since another branch may be done with a shared one before the function runs.
+    chosen, rest = numbers.map(outer_of).split(meddle, name="meddle")
+    chosen.sink("out")
+    rest.sink("out")
+    keyed = numbers.map(outer_of, name="make").key_by(meddle)
+    keyed.process(lambda it, _: it, state=tarn.State, name="pass").sink("out")
+    assert written(job, 1) == [{"inner": {"n": 1, "items": [1]}, "table": {"n": 1, "items": [1]}}] * 2
 
 
 def test_nor_can_an_attribute_that_runs_code() -> None:
@@ -165,3 +181,48 @@ def test_a_stage_after_features_cannot_change_the_record_of_another_branch() -> 
     records.features({"sum": tarn.Sum(lambda it: it.inner.n)}, over=["1h"], name="sum").map(meddle).sink("out")
     records.map_batch(lambda batch: [len(it.inner.items) for it in batch], name="look").sink("out")
     assert sorted(written(job, 1)) == [1, 2]
+
+
+class Hashed(tarn.Record):
+    n: int
+
+    def __hash__(self) -> int:
+        return self.n
+
+
+class Remembering(msgspec.Struct, frozen=True, cache_hash=True):
+    n: int
+
+
+def with_changed_key(n: int) -> dict[Hashed, int]:
+    table = {(key := Hashed(n)): 0}
+    key.n += 1
+    return table
+
+
+def with_changed_field(n: int) -> Remembering:
+    hash(made := Remembering(n))
+    msgspec.structs.force_setattr(made, "n", n + 1)
+    return made
+
+
+@pytest.mark.parametrize(
+    ("make", "finds"),
+    [(with_changed_key, lambda it: Hashed(2) in it), (with_changed_field, lambda it: it in {Remembering(2)})],
+)
+def test_a_record_has_no_hash_of_earlier_values(make: Callable[[int], Any], finds: Callable[[Any], bool]) -> None:
+    job = tarn.Job("test")
+    job.source("in", int).map(make, name="make").map(finds, name="find").sink("out")
+    assert written(job, 1) == [True]
+
+
+def change_callers_record() -> bool:
+    sys._getframe(1).f_locals["it"].inner.items.append(9)
+    return True
+
+
+@known_issue("a caller's frame")
+def test_a_function_that_a_filter_calls_cannot_change_the_record_through_its_frame() -> None:
+    job = tarn.Job("test")
+    job.source("in", int).map(outer_of).filter(lambda it: change_callers_record(), name="meddle").sink("out")
+    expect(written(job, 1)[0]["inner"]["items"], [1], symptom=[1, 9])

@@ -74,7 +74,8 @@ fn has_plain_parts(value: &Bound<'_, PyAny>, depth: usize, holders: Holders) -> 
         } else if let Ok(list) = value.cast_exact::<PyList>() {
             is_held_rightly && all_items(list, is_plain_part)
         } else if let Ok(dict) = value.cast_exact::<PyDict>() {
-            is_held_rightly && all_entries(dict, is_plain_part)
+            // Any other key may have changed since the dictionary took its hash.
+            is_held_rightly && all_entries(dict, can_be_shared, is_plain_part)
         } else {
             Class::of_object(value).is_ok_and(|class| match &class.direct {
                 _ if class.is_constant.is_some() => depth + CONSTANT_DEPTH_MAX <= DEPTH_MAX && is_constant(value),
@@ -99,12 +100,16 @@ unsafe fn all_items<'py>(list: &Bound<'py, PyList>, holds: impl Fn(&Bound<'py, P
 /// The same for the keys and values of a dictionary.
 #[inline(always)]
 #[expect(unsafe_code)]
-unsafe fn all_entries<'py>(dict: &Bound<'py, PyDict>, holds: impl Fn(&Bound<'py, PyAny>) -> bool) -> bool {
+unsafe fn all_entries<'py>(
+    dict: &Bound<'py, PyDict>,
+    key_holds: impl Fn(&Bound<'py, PyAny>) -> bool,
+    holds: impl Fn(&Bound<'py, PyAny>) -> bool,
+) -> bool {
     let (mut position, mut key, mut item) = (0, std::ptr::null_mut(), std::ptr::null_mut());
     // SAFETY: it is a dictionary, and the GIL is held. While there is an entry, the call sets both pointers.
     unsafe {
         while pyo3::ffi::PyDict_Next(dict.as_ptr(), &raw mut position, &raw mut key, &raw mut item) != 0 {
-            if !holds(&Borrowed::from_ptr(dict.py(), key)) || !holds(&Borrowed::from_ptr(dict.py(), item)) {
+            if !key_holds(&Borrowed::from_ptr(dict.py(), key)) || !holds(&Borrowed::from_ptr(dict.py(), item)) {
                 return false;
             }
         }
@@ -175,7 +180,7 @@ fn copy_parts<'py>(value: &Bound<'py, PyAny>, place: Place, met: &mut Met<'py>) 
     } else if let Ok(dict) = value.cast_exact::<PyDict>() {
         let place = place.inside(value, true, met)?;
         // SAFETY: no Python code runs meanwhile.
-        if unsafe { all_entries(dict, can_be_shared) } {
+        if unsafe { all_entries(dict, can_be_shared, can_be_shared) } {
             return Ok(dict.copy()?.into_any());
         }
         let copy = PyDict::new(py);

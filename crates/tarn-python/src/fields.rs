@@ -56,7 +56,10 @@ impl Fields {
         let plain = names.iter().filter(|name| !has_own_getter && is_plain(name));
         let plain = plain.map(|name| PyString::intern(py, name).unbind()).collect();
         let has = |offset| cls.getattr(offset)?.is_truthy();
-        let is_counted = owners.is_some() && !has("__weakrefoffset__")? && !has("__dictoffset__")?;
+        // A hash that is kept is in none of its slots, and may be of earlier fields.
+        let config = cls.getattr("__struct_config__");
+        let keeps_hash = config.and_then(|it| it.getattr("cache_hash")?.is_truthy()).unwrap_or(false);
+        let is_counted = owners.is_some() && !keeps_hash && !has("__weakrefoffset__")? && !has("__dictoffset__")?;
         Ok(Fields { cls: cls.unbind(), storage, plain, is_counted })
     }
 
