@@ -87,7 +87,7 @@ Equal runs differ by about 3%, so only lending is beyond doubt. The changes in P
 168 cases on Python 3.11 to 3.14 showed nothing that depends on the version, and these three things.
 
 - **An adopted value kept hashes of earlier values,** in a dictionary whose key had been changed, and in a struct with `cache_hash`. Such values are now copied. A tuple that a record holds twice stays one object until a shuffle, as text and numbers always have.
-- **A function could reach its record through `f_locals`.** One that names that is now given a copy. A function that it calls still can, since only its own bytecode is read. To lend nothing to a function that calls anything would end that, and has not been tried.
+- **A function could reach its record through `f_locals`.** One that names that is now given a copy, and so is one that may call any of the job's own code, which could look into its frame. Only an operator or a property of some global object still could. The pipeline has not been timed since.
 - **The test of filters and keys passed even if every function was lent its record,** since another branch was done with the record first. Each now has a record of its own.
 
 **Tests.** `python/tests/test_uncopied.py` tries to change a record through each way that is not copied.

@@ -1,5 +1,6 @@
 """Finds the functions that only read fields of their record. The engine need not make those a copy of it."""
 
+import builtins
 import dis
 import operator
 import sys
@@ -45,6 +46,8 @@ def paths_of(function: Any) -> list[Path] | None:
         return None
     record, paths = code.co_varnames[0], []
     instructions = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
+    if _may_call_own_code(function, instructions):
+        return None
     for index, it in enumerate(instructions):
         if "FAST" not in it.opname:
             continue
@@ -58,6 +61,24 @@ def paths_of(function: Any) -> list[Path] | None:
                 return None
             paths.append(path)
     return paths
+
+
+def _may_call_own_code(function: FunctionType, instructions: list[dis.Instruction]) -> bool:
+    """Whether it calls anything, and can name more than builtins and plain values. A callee could look into its frame."""
+    code, known = function.__code__, {**vars(builtins), **function.__globals__}
+
+    def is_plain(value: object) -> bool:
+        return type(value) in (bool, int, float, str, bytes)
+
+    def is_harmless(it: dis.Instruction) -> bool:
+        if it.opname == "LOAD_GLOBAL":
+            return it.argval in known and (it.argval not in function.__globals__ or is_plain(known[it.argval]))
+        return it.opname not in ("IMPORT_NAME", "MAKE_FUNCTION")
+
+    has_others = bool(code.co_freevars) or code.co_argcount + code.co_kwonlyargcount > 1
+    return any(it.opname.startswith("CALL") for it in instructions) and (
+        has_others or not all(map(is_harmless, instructions))
+    )
 
 
 def _path_at(instructions: list[dis.Instruction]) -> Path:

@@ -10,7 +10,6 @@ from typing import Any
 import msgspec
 import pytest
 import tarn
-from known_issues import expect, known_issue
 from tarn import _hints, _reads
 from tarn.testing import TestRun
 
@@ -221,8 +220,8 @@ def change_callers_record() -> bool:
     return True
 
 
-@known_issue("a caller's frame")
 def test_a_function_that_a_filter_calls_cannot_change_the_record_through_its_frame() -> None:
     job = tarn.Job("test")
     job.source("in", int).map(outer_of).filter(lambda it: change_callers_record(), name="meddle").sink("out")
-    expect(written(job, 1)[0]["inner"]["items"], [1], symptom=[1, 9])
+    assert written(job, 1)[0]["inner"]["items"] == [1]
+    assert names_in(lambda it: len(it.name.strip())) == [["name", "strip"]]
