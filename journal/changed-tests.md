@@ -746,3 +746,13 @@ The new cases `lenders` and `lazy-reads` wait until the standby has followed a c
 | --- | --- | --- |
 | `a_worker_that_comes_straight_back_waits_for_primaries_…` in `noise.rs` | The hung host must have no primary for 21 s, and not 11, before the wait for its primaries begins | A job of twelve hosts now [keeps it out](keeping-slow-hosts-out.md) ten seconds longer. Both bounds have moved by just that |
 | `the_connections_of_a_burst_of_calls_are_closed` | Its twenty calls read twenty records, and not one | Reads of one record now share a request, and the test needs twenty connections |
+
+## With features that fill, and joins that are refused
+
+| test | the change | why it is as strict |
+| --- | --- | --- |
+| Four in `crates/tarn/tests/jobs/features.rs`, one in `test_features.py` and those of `test_going_back.py` with features | Their stages say that they give partial values [while they fill](filling-features.md) | They assert the same values. The upgrade is otherwise refused, which has a test of its own |
+| `test_a_deletion_is_one_beside_an_index_and_a_column_of_times` | It gives `--inexact-join`, since its records have no times | It asserts the same rows |
+| The expected failures of a table's future, and of backfill-overlap | They now demand [a refusal](backlogs.md#where-a-backfill-cannot-know-a-records-time), and not the row of the record's time | **Weaker,** since the row is not found. `join_as_of` is held to that row in each of the five ways of waiting |
+| The expected failure of new names | It changes the code for an id, where it added an id. Adding one now has a passing test of its refusal | Both cases are held |
+| The long case `split-timed` | It counts what is copied as well as what is downloaded, and allows a quarter of the state, where it first allowed a tenth | It counts more and allows more, so neither form implies the other. This has had no second reading |

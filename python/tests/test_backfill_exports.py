@@ -59,7 +59,7 @@ def table(hint: str, flags: str = "") -> list[str] | str:
 
 def test_a_deletion_is_one_beside_an_index_and_a_column_of_times() -> None:
     pd.DataFrame({"key": list("aba"), "value": [5, 7, None], "at_s": [1767225600] * 2 + [1767312000]}).to_csv("f")
-    assert table("int", "--time=cards=at_s") == ["None", "7"]
+    assert table("int", "--time=cards=at_s --inexact-join=cards") == ["None", "7"]
 
 
 def test_a_tables_value_may_be_json_in_a_cell() -> None:
