@@ -70,3 +70,17 @@ The README, both tutorials and the first cluster were followed command by comman
 - The README still named two losses of data that 993e25f6 had mended.
 
 **A wrong guess.** The new example of an upgrade passed its test, and failed when it was pasted. The test had started the README's job in its own way, without the README's `--dir`. It now takes those commands from the README.
+
+## A second attempt at 250 KB
+
+At f3504233 the README, the changelog and all of `docs/` had 403 KB by `wc -c`. Of those, 42 were the changelog, 36 the known issues, and 34 the design and the mechanisms. The attempt took out about 6 KB, so **the aim is still missed by far.**
+
+| what was tried | what it gave |
+| --- | --- |
+| Drop what is said twice | Almost nothing. A script ranked all pairs of sentences by the rare words that they share. Nearly all of the closest were a table's row beside its explanation, or a rule that a second page needs in one line |
+| Replace tables of past runs by their conclusions | The tables of features and of Kubernetes are now on their journal pages. Nexmark's went back, since someone who chooses between Tarn and Flink needs it, and needs to know which queries do not run |
+| Leave to `/metrics` what its `# HELP` lines say | The manual names the main metrics, and those of the workers |
+| Keep the rule, and leave its cases to the refusal | About ten passages. Their cases are kept on the journal page of each subject, under "Details of the behaviour" |
+| Move the mechanisms, or the steps for older releases, to another folder | Not done. That would take 45 KB off the count, and no reader would have less to read |
+
+The guess that the pages still held much repetition was wrong. They are nearly all settings, formats, limits and promises, so the manual will shrink only when Tarn has fewer of those.

@@ -1,10 +1,10 @@
-# A trial by a new user
+# Writing jobs from the manual alone
 
-Someone who had written none of Tarn started from the README in a fresh clone with a warm build cache, on four cores of a
-shared 32-core Xeon VM. They ran `make demo` and `tarn new`, and from the tutorial and rustdoc wrote a job unlike any example:
+This trial used no knowledge of the engine. It started from the README in a fresh clone with a warm build cache, on four cores of a
+shared 32-core Xeon VM. It ran `make demo` and `tarn new`, and from the tutorial and rustdoc wrote a job unlike any example:
 orders and scans of parcels in an interval join, an HTTP lookup, a stage that panics on one parcel in a thousand, dead
-letters, and a sliding window by region. They tested it with `TestRun`, ran it on the embedded log, killed a worker, drained one,
-added one, took a checkpoint, stopped, and went on with a new stage at another parallelism. Then they ran it on Kafka with TLS and
+letters, and a sliding window by region. It tested the job with `TestRun`, ran it on the embedded log, killed a worker, drained one,
+added one, took a checkpoint, stopped, and went on with a new stage at another parallelism. Then it ran the job on Kafka with TLS and
 tokens, and killed a worker there.
 
 The job compiled the first time. On Kafka, 3,000 parcels gave 2,997 pickups and three dead letters, and nothing was late.
@@ -26,9 +26,9 @@ The job compiled the first time. On Kafka, 3,000 parcels gave 2,997 pickups and 
 Still missing, for someone who comes from Flink: there is no `tarn list`, since a coordinator has one job,
 and `tarn send` and `tarn tail` do not speak to Kafka.
 
-## A second trial, by a fraud team's engineer
+## A second trial, with a fraud job
 
-Someone who knew Flink and Kafka Streams started from `tarn new`, the docs and rustdoc, at commit `752f301`, and wrote a job that
+This trial assumed a knowledge of Flink and Kafka Streams. It started from `tarn new`, the docs and rustdoc, at commit `752f301`, and wrote a job that
 looks for stolen accounts, on Kafka 4.2 and Apicurio. It loads Protobuf history first. Then it reads Avro logins, with headers and
 tombstones and a schema that changes midway, from a consumer group's offsets. It has rolling aggregates by address and by user, a table
 with deletions, broadcast rules that are `serde_json::Value`s, a window, and a sort followed by event-time timers. It writes Avro with

@@ -2,7 +2,7 @@
 
 **The problem.** The last check of the promises was three releases old. Since then Tarn had gained lenders, thin standbys, tasks that step before their files have come, tables that reload,
 `tarn model set`, as-of and left joins, SQL and Debezium. Each had its author's tests, but none had met overlapping faults, and the check was a dozen commands that each checker chose afresh.
-[The results](../bench/results/promises.md) list the runs. This page has the choices and the findings. It was written by someone who wrote none of the code under test.
+[The results](../bench/results/earlier-promises.md) list the runs. This page has the choices and the findings. It was written by someone who wrote none of the code under test.
 
 ## What was added
 
@@ -68,7 +68,23 @@ In round 91002 the old leader and the new coordinator on its host were killed ju
 The old coordinator found the job `reshaping`, and took it back, which is the way out of an upgrade that fails there. Six new processes then exited with code 78, which the checker counts as a breach of P40.
 `tarn upgrade` said to run it again, the second run worked, and the output was right. The checker was left as strict as it was.
 
-An old process cannot tell a restart from an operator who means to go back. Asking for `--downgrade` there would settle it, but has not been tried.
+An old process cannot tell a restart from an operator who means to go back. So it now needs `--downgrade` there, as other logic already did: only the parallelism had differed, and that was no conflict.
+After a plain stop, or once the new version has failed, the old one still comes back unasked.
+
+## An upgrade during a first start
+
+In round 7100 the upgrade began 15 ms after the job's first start. The new processes found no record, and so took themselves for the first version, which may have `--upgrade` too.
+Two found the folders of killed workers free, dialed the old coordinator, and were refused. The other four gave up on their ports and folders ten seconds later.
+
+| option | verdict |
+| --- | --- |
+| A process with `--upgrade` always waits for a record | No job that has the flag from the start would begin, as under Kubernetes |
+| A refused worker starts over as a successor | It has taken the old worker's folder and port by then, and the coordinators would still race |
+| **Go by the coordinators' notices, which now name their plan** | Chosen. A worker waits for a record, or for a live coordinator of its own version. A coordinator waits a second for any other to show, and then half a minute for that one's record |
+
+On crowded cores the test of that found a second refusal. A job counts as started a moment before its leader has written the checkpoints' marker, and a successor that looked just then took the folder for another. It now waits up to 15 s for the marker, if the job has no checkpoint yet.
+
+The half minute ends, since the first version may never start and the second be its fix. A first start with the flag now takes a second longer. Two versions that start within a moment, both with the flag, still race.
 
 ## Tests that others changed
 

@@ -72,7 +72,7 @@ The 7.29 s was charged to a pause that followed a storm, whose own worst wait wa
 must have been sent at least 3 s before the pause. The rig had waited for one lap of catching up, and struck a job that
 was still behind. It now waits for a lap of under a second, and what waits meanwhile still counts against the earlier
 fault. In the same order the pauses then cost 0.80 and 0.92 s.
-A reviewer agreed that the old charge was wrong, but noted that no tolerated fault now struck a job that was behind. So
+A review agreed that the old charge was wrong, but noted that no tolerated fault now struck a job that was behind. So
 `pause_while_behind` does that after a storm, and allows no rollback, nor two seconds without output. In one run of `flood`
 on the code of `5fd2af8`, output stood still for 0.53 s.
 

@@ -74,3 +74,12 @@ A rename would publish a folder at once, but a bucket has none. So a file that n
 - That a step for each record would be far too slow. It is within the noise above.
 - That a file's contents always tell its format. The first of some bare JSON numbers passed for a CSV header, and was lost.
 - That it is enough to take the watermark to the end of time. A timer that always sets another would never let the run end, so after the last row timers set no more.
+
+## Details of the behaviour
+
+A backfill with a table that has times is refused in these cases:
+
+- A stream that meets the table has no times.
+- Before the join, records wait for a real service or in a `reorder`, or come from an event-time timer.
+- Only some of the records wait in a sort or a window, or the table derives from the same stream as those that wait.
+- A stream begins before a change that a `load_first` stream has already met.

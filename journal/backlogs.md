@@ -151,4 +151,4 @@ These options were weighed, and none was built.
 - A live catch-up joins a table that has no `time` as it is now. Such a table keeps one row for each key, and Kafka may have compacted the rest away, so there is nothing else to join. [`join_as_of`](temporal-joins.md) was built for jobs that need more.
 - A partition that is behind for good holds the others to its time.
 
-**Tests.** `crates/tarn/tests/jobs/backlogs.rs` and `python/tests/test_backlogs.py`, and `test_backfilled_joins.py` beside it.
+**Tests.** `crates/tarn/tests/jobs/backlogs.rs` and `python/tests/test_backlogs.py`, and `test_backfilled_joins.py` beside it. The first has an expected failure for a stop (44 of 1,500 counts are wrong), for history that is sent to a running job (49), and for a `reorder`. Each passes without its cause.

@@ -22,7 +22,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `known_issues.rs`, a hash map at a `key_by` | The map is flattened ([tables-12](bugs/tables-12-protobuf-maps.md)) | As strict: the old case must now pass, with faults, in `hash_maps_and_sets_are_written_alike_by_every_replay` |
 | `resuming.rs`, three known issues | Those of edges-8, kafka-14 and kafka-6 are no longer expected to fail | Stricter: each now demands the failure's words, the recovery and exact counts afterwards. That of kafka-6 has no dead letters, on which nothing depended |
 | `formats.rs`, the stub of a registry | It moved into a function | The same assertions |
-| `releases.rs` | Each broker tells its version of `Produce` too ([kafka-31](bugs/kafka-31-old-releases-hang.md)) | Changed by the reviewer. Every case is kept, and 3.7 and 3.8 with ZooKeeper are added |
+| `releases.rs` | Each broker tells its version of `Produce` too ([kafka-31](bugs/kafka-31-old-releases-hang.md)) | Changed in the review. Every case is kept, and 3.7 and 3.8 with ZooKeeper are added |
 | `joining.rs`, `a_coordinator_that_joins_unchecked_vouches_for_no_copy` | It pauses the workers too, since they now answer a coordinator's check | As strict: with them awake the stranger would be refused at once, and never join unchecked. Both strangers must still be refused |
 | `joining.rs`, `a_coordinator_with_a_copy_does_not_lead_workers_that_have_no_other` | No longer expected to fail. The stranger waits 30 s for its check | It demands a refusal on a worker's word, which is more than before. But it no longer covers a stranger that joins before a worker has answered |
 | `clocks.rs` | With no majority the job must wait and warn, not fail ([audit-21](bugs/audit-21-clocks-fail-a-restart.md)) | As strict: it must still not start, and must now also go on once the clock is set, with either role wrong |
@@ -142,7 +142,7 @@ A limit on time then binds in full on a quiet machine, and hardly at all on one 
 | `limits.rs`, eight million messages | The minute is back, less stalls. The output still may not stand still for one. Three planted slowdowns failed it, but each by that rule, so the new bound was not seen to catch one alone. It stays so for the same reason. All that the original asked more was that stalls count against the job | The same verdict. At a load of about 500 it failed three times of three, each by the older rule that output may not stand still for a minute. As that load fell it passed twice |
 | `floods.rs`, six hundred processes | A round is void only if every peer that failed had had its 5 s, and the test's own thread and stalls took half of that time. A store that began to answer 7 s late, and so only in the first round, failed it. It stays so, since the original's single round failed whenever the test's own thread was kept from its handshakes for 5 s, and the server is right to hang up then | Stricter than the form above, since it repeats fewer rounds, in the same 120 s. **Still looser than a single round.** At a load of 250 to 550 it failed 2 runs of 14, both by those 120 s, and none by a new assertion |
 | The fault suite's `await_settled`, again | It also waits for the status to say `settled` ([wide-30](bugs/wide-30-settled-too-soon.md)) | Stricter: every old condition stays, and so do the 120 s. The page says what was run |
-| `limits.rs`, every coordinator restarts | It is no longer expected to fail ([waits-42](bugs/waits-42-deaths-that-coordinators-forget.md)). Like its sibling it now allows eight deaths, not two, since a busy machine can cost a worker its last words. Unit tests assert that it is the second | **It was looser**, since a count that failed the job at the third death passed. Mended, for its sibling too: the second death must fail the job if both coordinators logged both, with no rollback or other change of leader. Only otherwise are eight allowed. The old runtime fails that new assertion. The reviewer wrote it. By a second reading, it only adds an assertion |
+| `limits.rs`, every coordinator restarts | It is no longer expected to fail ([waits-42](bugs/waits-42-deaths-that-coordinators-forget.md)). Like its sibling it now allows eight deaths, not two, since a busy machine can cost a worker its last words. Unit tests assert that it is the second | **It was looser**, since a count that failed the job at the third death passed. Mended, for its sibling too: the second death must fail the job if both coordinators logged both, with no rollback or other change of leader. Only otherwise are eight allowed. The old runtime fails that new assertion. It was added in the review. By a second reading, it only adds an assertion |
 | `a_last_copy_that_has_lost_its_peers_or_the_ticks_is_given_up_though_no_coordinator_lives_for_long` | It passes, and has moved to the simulator's `troubles.rs` ([waits-43](bugs/waits-43-links-and-deafness-count-afresh.md)). Its faults and its 100 s are the same, with two more intervals, and restarts of all coordinators too | Stricter. Both old cases are among the twelve, with the same job, faults, interval and limit, and each now also checks the output. What is left of the bug has a new test that is expected to fail |
 | The drill `cold_backlog` | It hangs its worker only after a round at which the backlog was a second old. Before, the stall could begin up to 167 ms sooner than the rule excuses ([wide-45](bugs/wide-45-drill-stalls-too-soon.md)). The draws and the verdict are the same, and a new scenario holds both sides of the rule | By reading: the old drill was wrong, since the rule has excused a stall only after a second of backlog since before the fixes. The new one is the same in 97% of runs. In the rest it **asks less**, by just what the rule never gave, and the scenario asks more at that edge. Without the safeguard as many seeds fail |
 
@@ -720,6 +720,7 @@ These have had a second reading, which narrowed the change to the deadline.
 | `with_relays_the_job_gets_round_the_loss_of_any_one_link` | Its rest is 120 of its short silences | That is the default's ratio. A minute would outlast its deadline of 40 s |
 | The simulator's deadline, in runs whose commits hold one frame | One round trip to the store for each frame of the busiest sink does not count | With the ledger paced, the faults of seed 40039357 lasted 28.5 s and not 25.3, and left its sink 3,097 frames and not 2,506. It missed a deadline that it had [met by 2.7 s](bugs/protocol-16-slow-replay-from-the-start.md). The sink was no slower: it drained 55.9 frames a second, against 52.4 without the pacing. Only the 10 ms that no sink could save are excused, of the 18 that each frame took |
 | The fault cases that pause each worker in turn, or give each task a worker of its own | They set `hand-back-after` to nothing | Their victims need their primaries back before the next fault, as they always had them. The other cases run with the default |
+
 ## Two tests that raced
 
 Each failed once in a whole run on a busy machine. Neither asks for less now.
@@ -755,4 +756,59 @@ The new cases `lenders` and `lazy-reads` wait until the standby has followed a c
 | `test_a_deletion_is_one_beside_an_index_and_a_column_of_times` | It gives `--inexact-join`, since its records have no times | It asserts the same rows |
 | The expected failures of a table's future, and of backfill-overlap | They now demand [a refusal](backlogs.md#where-a-backfill-cannot-know-a-records-time), and not the row of the record's time | **Weaker,** since the row is not found. `join_as_of` is held to that row in each of the five ways of waiting |
 | The expected failure of new names | It changes the code for an id, where it added an id. Adding one now has a passing test of its refusal | Both cases are held |
-| The long case `split-timed` | It counts what is copied as well as what is downloaded, and allows a quarter of the state, where it first allowed a tenth | It counts more and allows more, so neither form implies the other. This has had no second reading |
+| The long case `split-timed` | It counts what is copied as well as what is downloaded, and allows a quarter of the state, where it first allowed a tenth | It counts more and allows more, so neither form implies the other. It now has [both limits](#a-second-reading-of-35f61899-to-f3504233) |
+
+## With stand-ins
+
+| test | the change | why it is as strict |
+| --- | --- | --- |
+| `seeds.rs` | The default seeds are expected to miss two more moments, which only [a stand-in](stand-ins.md) has | `so_they_do_while_sinks_stand_in_for_their_predecessors` demands both |
+| The simulator's partitions | Sequence numbers count messages, and a batch that neither follows the last nor repeats one is refused | That is Kafka's rule. The model used to accept a gap |
+
+## With traces that count for any range
+
+`test_a_query_can_make_a_stages_history` imports no history of `least`, and pinned the least of the later records, 100, where the truth is 5. It now demands [`None`](filling-features.md#what-a-second-pair-of-eyes-found).
+
+## With typed failures
+
+| test | the change | why it is as strict |
+| --- | --- | --- |
+| `test_an_upgrade_names_the_script_of_its_own_folder` | It is now `test_an_upgrade_that_could_run_the_old_script_is_refused`, and demands a refusal and no order | Its design [has gone](typed-failures.md#old-launchers-and-old-formats). The old script still cannot run by mistake |
+| One in `interrupted_restores.rs`, and four of the connectors | They read the same words from `Halt::message` | The first also demands the cause |
+
+## A second reading of 35f61899 to f3504233
+
+Somebody who wrote none of them read every change to an existing test between these commits, including those that the tables above leave out.
+
+| test | verdict |
+| --- | --- |
+| `split-timed` and `split` | **Weaker, and made strict again.** A doubling could download up to a quarter of its state, where the first limit was a tenth. It must now keep to both limits. At f3504233 three doublings downloaded nothing, and copied 5, 15 and 43 MB of 246 |
+| The tests of features that now say `partial` | As strict. Each asserts the same values, and the refusal has its own test |
+| `test_a_deletion_is_one_beside_an_index_…` | As strict. It is about reading the file, and the refusal that it passes has its own test |
+| The expected failures of a table's future, and of backfill-overlap | They ask for less, since the product now promises less. None would pass with a wrong row that nobody had consented to, and the cases that gave the right row still must |
+| The expected failures of record-303, of values under `Any` and of new names | As strict together with their heirs. Each former case now passes elsewhere: in `jobs/overdue.rs`, and as a refusal in `test_edits.py` and in `test_known_issues_calls.py` |
+| `test_features_after_a_lookup_count_…` | As strict. The first answer still waits until the second call has been made |
+| `jobs/backlogs.rs` | The twelve old cases keep their seeds, assertions and 2,000 steps. Only the new ones with a service get real time |
+| The pacer's timetables, and the delay of watermarks | They pin new designs as exactly as they pinned the old. The delay's two bounds both moved by 500 ms |
+| `test_the_docs_show_code_that_is_tested` | As strict. It now skips one block, which `test_manual.py` runs |
+| `test_stored_meanings_never_change` | Stricter. The same meanings, and one more hint |
+| `noise.rs`, and etcd's burst of calls | As strict. The twenty records share one pool of connections |
+
+## Small stores
+
+| test | change | why |
+| --- | --- | --- |
+| The short case `thin-standbys` | It waits until the job is protected, where it looked once | On a crowded machine it looked in the 1.5 s before a handover that evened the load. It still fails if a thin standby keeps the job from being protected, or fills its disk first |
+| The simulator's check of what replicas count on | A replica counts as the primary only on the primary's worker | It [took an evicted standby for the primary](thin-standbys.md#pruning). Every true primary and seated standby is still checked |
+| `scattered_files_are_restored_…` | It asks for one file in each of four other stores, and no longer for any at all | Stricter, since the stores now take turns |
+| `after_any_faults_every_block_is_served_again` | Half of its seeds have several slow stores | So each seed draws other faults than before |
+
+## A second reading of the changes since f3504233
+
+| test | verdict |
+| --- | --- |
+| `thin-standbys` | **Weaker, and made strict again.** A thin standby that could not be promoted for a while after each checkpoint would have been waited for. The large task's standbys must now be ready at the first look, and only other tasks are waited for |
+| `after_any_faults_every_block_is_served_again` | **It had lost its old cases,** since one more draw shifts all the others. Each seed now runs both with and without that draw |
+| `test_a_query_can_make_a_stages_history` | Stricter. It had pinned a wrong value |
+| `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
+| `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |

@@ -1,6 +1,6 @@
 # Debezium as a format
 
-**The problem.** In [a trial as a fraud team](a-new-user.md), Debezium's envelope had to be unwrapped by hand. Its JSON had `"AeJA"` for 1234.56, 7305 for a date, and a placeholder for a large column. A backfill refused a plain export.
+**The problem.** In [a trial with a fraud job](a-new-user.md), Debezium's envelope had to be unwrapped by hand. Its JSON had `"AeJA"` for 1234.56, 7305 for a date, and a placeholder for a large column. A backfill refused a plain export.
 One update had a null in a column that was typed as text. It became a dead letter, and the table kept a blocked customer as not blocked.
 
 ## What the real one writes
@@ -72,3 +72,25 @@ Always stopping the job was the other choice. It would let one odd row stop all 
 `python/tests/test_debezium.py` runs three real connectors: JSON, Avro, and JSON without schemas in three partitions. After each of 150 random transactions it notes the table and the commit's time.
 Kafka Connect is killed so that it repeats changes, and a worker of each job is killed. Jobs in Python, Rust and SQL must give the table as it was at each commit and a microsecond before the next, as it is at the end, and from an export.
 `crates/tarn/tests/jobs/debezium.rs` has what the real one cannot be made to do on demand.
+
+## Erasing a row
+
+`tarn erase` said that it was done while `NAME-rows` still had the row's text. An erasure removes a stage's keys, and this stage's keys are its 1,024 shards, each with a map of rows.
+
+| option | verdict |
+| --- | --- |
+| Key the stage by the row's key | A truncation could no longer list the rows |
+| Send every key to every task, as for broadcast state | Nothing else would change, but each task would stage and store the whole list of up to 1 MiB |
+| **The leader turns a row's key into an address: its shard, and its id in the maps** | Chosen. The erasure goes to one task, and the rest is an ordinary edit, with the same receipts and the same rewriting of files |
+
+The stage's own keys can no longer be erased or set, which nobody had a reason to do.
+In SQL a row's key is stored as tagged fields, while the join's is text. The operator gives the join's, in the order of its `ON`, and it counts only if it is written back the same. Otherwise `07` would erase the copy of row 7 and leave the join's.
+`python/tests/test_debezium_erasure.py` searches every file of the checkpoints for the erased rows' text, and for that of the others.
+
+### A failure with no known cause
+
+In one whole run of the tests, the case in SQL with a key of two columns still found row 7's text in the checkpoints after the erasure. The job's log showed no takeover, and its files were not kept.
+A copy of the test that names the file then passed 940 times, 880 of them for that case, on 32 crowded cores and on groups of four. The test has been left as it is.
+
+One guess is a race in the test. It waits until every row's text is in some checkpoint, which a frame in flight satisfies too, and a record that arrives after an erasure makes new state.
+But an erasure waits for a checkpoint before it is made, so that frame would have had to be slow. A leak has not been ruled out.

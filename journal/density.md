@@ -146,7 +146,7 @@ That run can be paid for only once. So a trial of one task on nine small machine
 
 The task needed 3,400 rows a second, and got them in bursts that were 3 to 5 s apart. By reading the code, a batch of reads ends only with its last row, and a row that is not lent goes to the store. Reads of the store start at 16 at once,
 and grow only while they stay quick, which they may not beside the lenders' fetches. Reads of the store have no counter, so this is not proven, and it does not explain the last pause, when all was lent.
-A whole standby that lacked files, but whose lenders had had 30 s, took over in 1.2 s. So the things to try are to end a batch row by row, and to have a thin standby's lenders ready before it is needed.
+A whole standby that lacked files, but whose lenders had had 30 s, took over in 1.2 s. So the things to try are to end a batch row by row, and to have a thin standby's lenders ready before it is needed. [A closer look at the stores](small-stores.md) later found other causes.
 
 **A rollback's replay competes with its own download.** The heir read 8,000 to 12,000 rows a second from lenders, on a machine that was 77% busy and lost another 19% to its host. No task commits until that one has replayed.
 The one rollback that met its goal had a fresh checkpoint, and replayed for 2.5 s. Holding the download back until the replay has ended is the thing to try.
@@ -161,3 +161,46 @@ The leader excuses a wait for rows, but not a wait for a core that the worker's 
 - That an import opens each file three times. The benchmark first deleted its Parquet at the third opening, and the rehearsal failed, since a listing opens it too. It now goes by the order of the openings. The trial's disk then never had less than 10 GB free.
 - That folds would begin after 9 million payments for each task. They began after about 12 million.
 - That leaving out the four worst machines of a short trial would do. One that had passed it lost over half its time later, and held up the import for three minutes and the first protection for one.
+
+## The question for a fourth run
+
+This was written before any machine was borrowed. [The mends for small stores](small-stores.md) were timed with 1.2 GB that was not aged, against a model of MinIO on one machine. The causes that they answer were found only on 32 real stores, some of them starved.
+
+**With the third run's tasks, stores and ageing, does a thin standby now answer within 3 s, and a rollback within 12 s? And do thin standbys keep the disks under 2.3 times the state from the start?**
+
+The size stays, since the wait is set by the slowest of a task's 32 stores, and each of the 96 replicas needs a disk. Only the brokers differ: twelve of four cores, which [ride out a burst of stolen time](tenth-scale.md) where fewer do not.
+
+## What the fourth run showed
+
+[The results](../bench/results/density.md#the-fourth-run-the-same-with-lenders-mended) have the table. Every verdict was right, and the disks held 2.1 times the state. It is one run on noisier machines, so it cannot give any change's gain by itself.
+
+**The stores are no longer what a takeover waits for.** In three takeovers, lenders had about 90% of the files three seconds after the loss, where they had had a quarter. The heirs had caught up 1.2 to 2.4 s after the leader's decision. The worst waits, of 3.1 to 4.4 s, came among calm seconds whose worst were 1 to 2 s.
+
+**The heir's two cores are.** A task without files reads every row from a lender, downloads 13 GB and serves a new standby, all through a tunnel that uses the same cores.
+
+| task | own code, sending, stolen, idle, % | what followed |
+| --- | --- | --- |
+| After the third thin takeover | 18, 58, 21, 3 | It fell from 2 to 12 s behind in a minute and a half, and had downloaded only 5 GB |
+| After the third rollback | 16, 57, 22, 4 | It kept pace, 40 s behind, and never gained before the load ended |
+
+The download waits only 15 s for a task that is behind. After that it competes with the reads that it is meant to end, and neither finishes soon. The next run should give heirs four cores, to tell that from a fault of the design.
+
+**Rollbacks were slower: 17, 22 and 34 s without output.** Lenders had all the files 10 to 15 s after the loss at the latest, but tasks were ready only 8 to 14 s after the decision, and replayed for 10 to 22 s more. The second heir was also losing 20 to 49% of its time.
+Each rollback came while earlier heirs were still downloading, and **those tasks changed hands too.** After the first, one had a primary that lacked 10.6 GB, and a standby, its former heir, that lacked 7.3. The task that stayed behind after the third was such a one, and not the one that we had struck.
+So two or three tasks lacked files in each rollback. Whether the choice of those primaries is wrong was not traced.
+
+**In each rollback, readiness waited for one heir's patches.** These are the machines' own readings, from the third second after the loss. The old run's are of one heir only.
+
+| the last heir to be ready | third run, second rollback | first | second | third |
+| --- | --- | --- | --- | --- |
+| Ready after the decision, s | 6.4 | 7.8 | 10.1 | 13.9 |
+| Received while it fetched its patches, MB/s | 105 to 133 | 47 to 93 | 57 to 105 | 41 to 55 |
+| Stolen from it meanwhile, % | 5 to 9 | 38 to 48 | 29 to 47 | 16 to 45 |
+
+From the seventh second until they were ready, the median store was 10% busy at most, and the heirs were 85 to 93% used or stolen. No row is read before a task is ready, and patches never make way, so neither the limit on reads nor the download's wait can be the cause.
+During the replays the heirs wrote next to nothing until the download's wait ended, and were still 83 to 96% used or stolen. So the readings point to slower machines, and to two or three heirs at once where there had been one.
+
+**One part may be a regression.** Lenders now keep every store busy, 76 to 88% at the median in the third to fifth second, where it was 38%. The heirs received 47 to 57 MB/s then, and two of them 80 to 105 later. That would be about a second of the wait (estimated).
+Having a restored task's lenders take a standby's share until its patches have come is the thing to try. No run has compared the two builds on equal machines.
+
+**Protection took 15 to 42 s to return.** A hundred workers leave only four disks spare, and up to five workers were being kept out as slow. A later change, by which a new standby fetches its patches from the stores too, was not in this build.

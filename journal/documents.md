@@ -1,7 +1,7 @@
 # A short manual
 
 **Problem.** At 72ae7e51 the README had 23,374 bytes. An earlier review found that 43% of its words were 22 open bugs and 23% were runs at five other commits, and that 107 of the last 437 commits had edited it.
-In an earlier trial a new user built a job from the tutorials, but found no page that started a cluster. `operations.md` had 36 KB, and opened with the rules of probation. The design defined 45 words before it showed one record.
+An earlier trial built a job from the tutorials, but found no page that started a cluster. `operations.md` had 36 KB, and opened with the rules of probation. The design defined 45 words before it showed one record.
 
 | option | outcome |
 | --- | --- |

@@ -52,7 +52,9 @@ that is still in it. So a leader cannot be wrong about it, however late its repo
   - The new incarnation hears from every consumer before it goes live, and must have made every frame that they have received. Otherwise they would take its live frames for repeats, and drop them.
   - A producer reports no tick until the new incarnation has taken every frame that the lost one had consumed. Otherwise its next cut would leave out frames that are still needed. Rule 5 lets a producer count on what final steps consumed, and a ledger that forgets takes that back.
 
-  If either check fails, the whole job rolls back, and rule 12 judges the ledger as it did before.
+  - Under local finality, a producer's log must be one that cannot have changed between the two readings. [A seed](#a-log-that-changed-between-two-readings) showed that this was missing.
+
+  If any check fails, the whole job rolls back, and rule 12 judges the ledger as it did before.
 - **Frames.** Producers used to drop consumed frames until the first cut. While the job is restoring they now move them to the archive, as they do for a takeover. At `sent-log-quota`, or on a full disk, they drop them as before, so a replay never waits for room.
 
 Without any one of the three waits and checks, a named scenario in `interrupted_restores.rs` fails. Three thousand seeds did not notice their absence, since it takes a ledger that forgets at just the wrong moment.
@@ -91,3 +93,19 @@ The archive is kept because without it a death during a replay throws away every
 - A second rollback was meant to leave a task where it was being downloaded, but did so only if some worker had some local copy. It now always does.
 - Three disks that got room in the same moment could cost the third its place: the others' reports came first, and its own last one still said that it was full.
   A rollback's one more swap moved a scenario into that gap. A worker is now evicted for its disk only on a report that it gave while the others had room.
+
+## A log that changed between two readings
+
+Seed 2,100,036,176, under local finality and with zones, committed wrong output. It was one of the first 80,000 of a new series. A task's ledger had steps of two incarnations at the same offsets, and the later one's seal overruled the earlier's.
+A rollback replayed the later history, and a consumer received its frames. Then the ledger lost the later incarnation's entries, and the task's worker died. Its heir replayed the earlier history, which was no shorter, so rule 8's count passed.
+The consumer took the frame that it already had in a live step, where no checksum is compared. Under global finality the missing seal stops the job, but under local finality a seal may be missing with no loss.
+
+| option | verdict |
+| --- | --- |
+| Consumers drop the frames that they have not taken | Those that their replay has taken would still be of the other history |
+| Compare a hash of each channel's frames | It is exact, but needs a new field in each acknowledgement and a hash of every replayed frame |
+| Never restore a task alone under local finality | Wide jobs need that most, since among 600 workers one is often evicted during a restore |
+| **Roll the whole job back if the log could have changed** | Chosen. That is so if it lacks the seal of whoever ran the task at the target, or if it has changed hands since the checkpoint and has overruled steps |
+
+A task that nobody has taken over since the checkpoint has only one history, and is still restored alone. In the whole rollback, every consumer checks its frames against its own log again.
+After a rollback that has made ticks final but no checkpoint, most tasks have changed hands. A death during a second rollback can then begin that again, which costs time.

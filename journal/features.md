@@ -64,3 +64,21 @@ This is not the hardware's limit. Scanning 170 buckets of packed integers would 
 - **That a record could be added first and the list compacted after.** A property test found a count of zero: a record two hours late had been merged into a bucket whose middle was outside its own minute.
 - **That sketches alone could take in buckets just after a late record,** so as to go on using their union. Each feature stayed within its bound, but the comparison with DuckDB failed, because a quantile covered other records than the count beside it. All features now take the same buckets.
 - **That Python's bytecode could stand for a feature's meaning.** It differs between versions of Python, so an upgrade of Python would have been refused. Even the names, constants and operators in it differ, so they now [come from the source](bugs/features-meanings-differed-between-pythons.md).
+
+## The cost of a record
+
+The table shows µs for each record, for a count, a sum, a mean and a maximum over four ranges, and then with a distinct count and a quantile too. The figures are from one or two runs of `cargo bench --workspace --bench features` and `bench/features.py` on a crowded AMD EPYC.
+
+| keys | records of each in a month | Rust | with sketches | Python | with sketches | bytes in cuts, with sketches |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50,000 | 3 | 1 to 2 | 3 | 10 to 13 | 10 to 14 | 154 |
+| 5,000 | 90 | 5 to 7 | 11 to 15 | 12 to 16 | 19 to 26 | 384 |
+| 200 | 2,000 | 6 to 8 | 48 to 99 | 19 to 25 | 59 to 91 | 773 |
+| 10 | 40,000 | 3 to 7 | 31 to 32 | 18 | 56 | 208 |
+| 1 | 400,000 | 3 to 4 | 29 to 32 | 15 | 51 | 47 |
+
+With sketches, records that are out of order cost far more. In one Python run, a key with 100 records a second took 42 µs for each record in order, 535 µs if they were up to 3 s late, and 1,487 µs if up to ten minutes late.
+
+## Details of the behaviour
+
+In a backfill, a key withstands up to seven such mistaken times.

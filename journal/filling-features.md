@@ -26,3 +26,20 @@ The step's clock is logged, so a replay finds the same time. The stage's meta ke
 A range that is no longer than its feature's range and `lag` together needs nothing, since that history is there.
 
 **Tests.** `a_feature_is_unknown_just_until_its_range_is_full_through_failures_and_rescales` draws upgrades, rescales and failures, and holds each value to a count of all that was sent. `python/tests/test_filling.py` has real processes, a kill and a savepoint.
+
+## What a second pair of eyes found
+
+The first design went by the plans alone, and a plan says what a feature is meant to keep, not what it has.
+
+| found | cause | now |
+| --- | --- | --- |
+| A job was killed, and started with a range of 30 days in place of one. It gave 59 for 401, under any choice | That counts as a replay with mended code, which has no reshaping in which to note anything | It is refused, and told to stop first |
+| 24, then 48 and then 72 hours gave 104 for 146. After one rise within `lag`, a late record got 17 for 50 | Each plan covered the next one's range. The key's trace knew better, but it spoke only for the ranges that it had been made under | A trace counts for any range, unless the job has chosen partial values |
+| A feature was added as partial, and then made unknown. It gave 1 for 11 | Nothing was noted under that choice | It is always noted |
+| An edited savepoint was imported beside a new feature, and gave 1 for 3 | An import was taken for the history of all features | A history that lacks a feature gets a trace over all its records |
+
+The finder proposed to note the clock whenever a history grows, which needs no traces. But a job whose records are old, as in a catch-up, would then have had only `None` after a mere rise of `lag`, though it had dropped nothing that mattered.
+To find a key's traces means looking at all its buckets, so punctual records do that only for one longest range after a history has grown or been imported. The time of that is stored as that of a feature with no name, so the format stays.
+
+`python/tests/test_filling_histories.py` draws series of such upgrades. Four of its eight seeds failed before.
+A full import into a stage that is already filling still gives `None` until the range has passed, since the note outlives the rows.

@@ -43,3 +43,11 @@ eight takeovers and a rollback. All 118,824 others came out once and in order (o
 
 **Limits.** Input that is more than five seconds out of order can come out so, once its key is suspect. A stop between two records
 [no longer counts](bugs/known-109-reorder-after-a-stop.md). A stage of the job's own that keeps a record in state for longer does not hold the read mark back.
+
+## Details of the behaviour
+
+`reorder` releases each key's records in the order of their sequence numbers, and waits for any that is missing. It drops nothing, and the status warns if a key has waited for 40 seconds. A waiting record holds the watermark back for up to 35 seconds.
+
+Once Tarn itself has removed a record on the way, as a dead letter, a reject or a late record, `reorder` stops waiting forever. That record's key then waits 5 seconds for a missing number, and other keys wait 5 or 35 seconds, or without limit if the record had already passed the last `key_by`.
+These waits count from when all earlier input has reached the stage, so no backlog, lookup or failure shortens them. Numbers that the job assigned, or that are in order in the input, therefore still come out in order,
+unless one of your stages holds a record for longer than the wait. A record that is written later than that comes out after its successors. A gap of over a million numbers is taken for a mistake, and is not skipped. To test these waits, advance the clock a second at a time.

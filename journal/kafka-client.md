@@ -77,3 +77,7 @@ new leaders.
 
 Its client crate needs `protoc` on every machine that builds Tarn. The control store makes five kinds of call, a few
 times a second, so it uses etcd's JSON gateway through the HTTP client that the object store already brings.
+
+## Details of the behaviour
+
+A worker keeps two to four connections to each broker, and uses a twelfth of its `memory` to read ahead. When a broker throttles Tarn, the status warns.

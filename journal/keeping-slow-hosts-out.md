@@ -42,7 +42,29 @@ A job with ten hosts or more keeps a host out for a second for each host that it
 
 `slow_hosts.rs` has a scenario for each but the disk. The random seeds have too few hosts to reach the rule, on which no answer depends.
 
+## Evicting for lost time alone, asked again
+
+On a noisier pool, one VM lost 60% of its time for a minute, and stayed in. Every second then had a worst wait of 0.7 to 1.4 s, where the control's was 0.1 to 0.3.
+Its workers' event loops waited 25 to 40% of the time for a core, against 2 to 8% on a quiet VM. But their input queued for only 20 to 70 ms, so no rule took them for starved.
+
+So we replayed the stolen time of three such runs through a rule that evicts a host after two seconds over 45%, for twenty seconds. A second is *bad* if a member loses 55%. The 200 hosts are ten shifted copies of the twenty.
+
+| the runs' lengths: 432, 137 and 107 s | bad seconds, % | evictions a minute |
+| --- | --- | --- |
+| 20 hosts, no such rule | 29, 74, 100 | |
+| A tenth may be out | 10, 53, 79 | 4, 6, 6 |
+| A fifth may be out | 5, 22, 16 | 5, 10, 10 |
+| 200 hosts, no such rule | 100, 100, 100 | |
+| A tenth may be out | 42, 100, 100 | 50, 61, 63 |
+| A fifth may be out | 40, 85, 55 | 52, 115, 111 |
+
+It was not built. An eviction costs about as long a wait as a bad second does, and leaves tasks unprotected for some five seconds, in which a real failure can mean a rollback. At the target's size the job would never be protected.
+The next run bore that out. Two workers of a VM that lost 75% were evicted for complaints, a machine lost power 1.7 s later, and the job rolled back, which cost 7.1 s. While that VM had been a member, the worst waits were 0.4 to 0.75 s.
+Such a VM has 1.6 of its four cores left, and its three workers and their packets need about 1.5. What should help is slack: fewer workers on each machine, or less work for each packet.
+
 ## What is left
 
-Only the leader knows who is kept out, so a new leader lets them in. The first eviction still comes after up to 800 ms of debt, and waits rose to between 1.4 and 2.6 s before it.
+At first only the leader knew who was kept out, so each new leader let them in. A spare now infers it from the assignments and its own heartbeats, since a field in the record would have needed a new stored format. One that has only just started knows nothing.
+
+The first eviction still comes after up to 800 ms of debt, and waits rose to between 1.4 and 2.6 s before it.
 A machine that loses time acknowledges packets late, so half of those evictions are logged as lost packets.

@@ -59,3 +59,17 @@ Of one upgrade's 4.4 s, the stop took 0.6 s, the new leader's fencing 0.9 s, and
 `tarn new` wrote a path on the machine that built it. Tarn has no public repository and is in no registry, so there is no URL to write, and `tarn` on PyPI would be someone else's package.
 A project therefore gets a copy: 7 MB of source, or the wheel, which is found by pip's note of where it came from. `--git` is for those who have a repository.
 Building the source into the command would serve a Rust user who has only the wheel, but every edit of the library would then build the command again.
+
+## Worst waits
+
+These figures are from [four runs](kubernetes.md#figures) on four crowded cores, with 300 requests a second and little state. Every answer was right.
+
+| event | worst wait |
+| --- | --- |
+| The leader's node is drained | 0.2 to 0.4 s |
+| It freezes | 0.4 to 0.5 s, or 5 to 9 s for a caller who kept trying a gateway on it |
+| `helm upgrade` of a setting | 0.8 to 1.3 s |
+| `helm upgrade` to new code | 3.0 to 4.9 s |
+| `helm upgrade` of the parallelism | 7 to 10 s |
+| `helm upgrade` to code that fails at its start (two runs) | 16 to 17 s |
+| The four steps with a stop | 13 to 16 s |

@@ -104,4 +104,4 @@ A takeover by a whole standby made payments wait 0.4 s. A second loss 6 s later 
 | Four warming primaries were evicted as far too slow | Their own download and the copy to their new standby filled both cores. Only waits for rows had been excused |
 
 The last is mended: a worker reports no lost time while one of its primaries lacks files. That has not been run on those machines.
-The next things to try are to hold the download back until the replay has ended, to hold a standby's loans back until its primary's are complete, and to let lenders fetch only as fast as leaves the store's small reads quick, as the [reader's depth](deep-reads.md#the-design) does.
+We first blamed the download and the standby's loans. [The main causes](small-stores.md) were in how the pieces were dealt to the stores.

@@ -93,3 +93,26 @@ Putting the program's code in huge pages, for every other worker in two runs, ga
 
 **What stands in the way** is that a payment's wait grows by 5.7 ms for each millisecond of a round: the source's wait, three hops, and the ledger, the report and the frontier each take a part of one.
 And a round is dear because its code and data are cold, and not because of any one function.
+
+## Input in clumps
+
+One more design was tried, since [waves](waves.md) had failed by adding rounds. Here rounds keep their pace and nobody waits for a peer. But all workers fetch once in a tick, at one moment of the leader's clock, and a task steps for answers or timers alone only once in a tick.
+Records then cross the job in a clump, which reaches the sinks as the tick ends. So the wait for the fetch takes the place of the wait for the tick. The trial is `1039ea6e`.
+
+Each group of rows is one run of four workers on four crowded cores, in which the design was switched at random every 0.8 s. One standard error of the CPU is about 12 ms. Compare rows only within a group.
+
+| tick, ms | design, and its round | ms of CPU for a worker and second | median, p99 in ms |
+| --- | --- | --- | --- |
+| 10 | As it is | 303 | 16, 41 |
+| | Clumps, 1.4 ms | 295 | 10, 44 |
+| | Clumps, 2 ms, at the best of two moments | 260 | 17, 47 |
+| 15 | As it is | 331 | 29, 58 |
+| | Clumps, 1 ms | 267 | 23, 57 |
+| 20 | As it is | 347 | 31, 61 |
+| | Clumps, 1.6 ms | 222 | 25, 67 |
+
+Clumps shorten the median, but **at the default tick they gain nothing at the same p99, and they were not kept.** Kestrel's p99 is that of payments whose lookups were slow. An answer comes at any moment, so it either waits for the next clump or causes a step at every later task.
+At a tick of 20 ms they reach the bar's 1.5 times, for 6 ms of p99 on top of the longer tick's own. That is a far better trade than longer rounds make, and is where to start if p99 may rise.
+Even then a clump takes about ten rounds, most of them for standbys' answers, ticks and reports.
+
+A profile at `25d8cae8` has no function above 2.6%, and none of Tarn's above 1%. A worker makes about 5,000 system calls a second, and the kernel has about 30% of its time.

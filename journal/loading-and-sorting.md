@@ -1,6 +1,6 @@
 # Loading first, and sorting, ride on watermarks
 
-**The problem.** A new user's fraud job was wrong in two ways, both because sources race. With rolling sums
+**The problem.** A fraud job that was written from the manual alone was wrong in two ways, both because sources race. With rolling sums
 in plain keyed state, 96% of the rows from a backlog were wrong. And on a cold start, 116,681 of 200,000 payments came
 before their profile. The options below were weighed on paper; only the chosen ones were built, and none was timed.
 

@@ -42,6 +42,8 @@ The suspect then runs up a debt by [the one rule](one-rule.md), so it goes once 
 - That comparing the two ends of a way is enough. With 1% lost everywhere, some host is unlucky in every second, and the simulator evicted three of four. The median host's waits are now added to the bar.
 - That a cut is only a severe loss. It was then charged twice, by complaints and by the kernel, and 149 of 1,000 drills evicted a worker that was only late.
 - That the bar of half a second was proof enough without the price, or the reverse. A real job whose price had risen to 800 ms took twice that to evict. Waits beyond the bar now count as debt at once.
+- That a member's losses are its own. On separate machines a quiet host was let in as its cut healed, and was evicted again within a second, for having waited "100% of the time". Most of that was the cut, when it had held nobody up. That was four of eight evictions without a fault in the next run.
+  Only losses since both ends joined now count, and a worker is not let in while a connection still waits for its next retry. Neither has run on separate machines.
 
 ## In the simulator
 

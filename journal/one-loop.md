@@ -100,7 +100,7 @@ The gap grows with the step, whatever the checkpoints and the queues do. The gue
 | The same, with rounds of 512 KiB | 140, 130, 133 | 197, 130, 131 |
 | The same, with rounds of 256 KiB | 132, 145, 131 | 168, 131, 114 |
 
-So steps take 192 and 80 KiB again. That gives up about 1.15, and leaves about 1.05 times 519d9e4a, computed from the two tables. Whoever finds what output waits for can have the larger steps back.
+So steps take 192 and 80 KiB again. That gives up about 1.15, and leaves about 1.05 times 519d9e4a, computed from the two tables. [What output waited for](short-queues.md) was found later, and the larger steps came back.
 At a steady 50,000 a second for each worker, 0daec091 did 75, 75 and 74 thousand for each core-second, against 71, 72 and 71. Its p99 waits were 88, 75 and 76 ms, against 87, 87 and 81.
 
 In a profile at that rate, all the stages with their hops were 8% of the time, finding rows 7%, the lookups' thread 8%, Kafka's client 17% and the kernel, in all threads, 18%. So passing whole runs between stages could gain a few hundredths at most, and was not built.
@@ -132,7 +132,7 @@ The new ones are of 156a5cfb. The roofline is the study's model, which has no lo
 - **Cuts by address** were not built. A standby's rows lie elsewhere than its primary's, since it evicts, closes holes and restores by itself. It would need a table from one address to the other, which is again a scattered read for each row.
   The study computed 1.04 for a model in which both have the same layout.
 - **A tenth of the payments make a lookup,** and that costs over 5 µs each, mostly in cache misses on a call's seat, future and lane 10 ms after they were made. Calls in batches are the next step, with a guessed gain of 1.07.
-- **A step has a large fixed cost.** If a third of the size costs 1.19 times as much, about a tenth of a payment is still fixed cost. That is far more at a steady rate, where steps are small. It has not been taken apart.
+- **A step has a large fixed cost.** If a third of the size costs 1.19 times as much, about a tenth of a payment is still fixed cost. That is far more at a steady rate, where steps are small. It proved to be [the cost of a round](short-queues.md#a-steps-fixed-cost-is-a-rounds), and not of a step.
 - The sink still copies each message into a frame, from there into a batch, and from there into a request.
 
 ## Wrong guesses

@@ -99,6 +99,14 @@ an outage of the network against last copies, which several scenarios forbid. Th
 - **Debt that could not be acted on** still counted. A slow worker whose task lacked a standby was then evicted for its next late answer. Such slowness is no longer charged.
 - **Quicker probes changed every simulated run,** and two scenarios that had passed by luck failed. One had found a real defect: a worker that a rollback left empty was given halves of two pairs of partners, in 21 of 240 runs even after a first mend. Partners now move together, and it is none of 240.
 
+## A lost broker
+
+In an audit at a load of up to 245, two hosts that were cut off from Kafka went after 1.4 and 1.5 s, and cost 2.5 and 3.1 s. A broker is called lost after 625 ms, and the debt begins only then.
+So the eviction comes after 0.9 s at the least price, and after 1.7 s at the highest, which crowded cores bring about (computed).
+
+Counting that first wait as debt would make it 0.9 s at any price. It was tried, and then tried again for workers whose kernels show that their packets are lost (`2fb07e52`).
+Both evicted a worker in `workers_that_are_short_of_time_keep_their_places_while_the_brokers_are_slow`, where the stores' answers stall for 700 ms for one worker after another. That is what the higher price is for, so the rule stands.
+
 ## What is left
 
 A takeover still waits for [an election in etcd](bugs/audit-58-calls-lost-in-an-etcd-election.md). The swap is what fences the old primary, and a new sink must read the record before it writes, so no rule of detection can shorten that.

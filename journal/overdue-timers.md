@@ -54,3 +54,7 @@ The same records can meet the limit of 4,194,304 after an outage, as they would 
 A cure would have the earlier stage wait while the later one catches up with a clock that stands. It is not built, since `cx.now()` would be stale in every backlog of timers.
 
 **Tests.** `crates/tarn/tests/jobs/overdue.rs`, the model in `operators/timers/tests.rs`, `python/tests/test_overdue_timers.py` and `python/tests/test_stopping_timers.py`. The growth of steps has an expected failure in `python/tests/test_known_issues_timers.py`: one step fires a whole backlog of 40,000 timers, against 16,384 if nothing feeds the stage.
+
+## Details of the behaviour
+
+After a restart, overdue timers that feed another stage with timers wait until the watermark is back where it was.

@@ -191,6 +191,8 @@ could not keep up with 30,000, in a run that partly shared those cores with buil
 
 ![Worst wait against the checkpoint interval and the state](../docs/plots/sweep.svg)
 
+The runs are in [sweep.jsonl](../bench/results/sweep.jsonl).
+
 | worst wait, s | Tarn | baseline, `9bdf551` | Flink |
 | --- | --- | --- | --- |
 | checkpoints every 5 s | 0.45 | 3.6 | 15 |

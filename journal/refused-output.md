@@ -59,3 +59,13 @@ On the launcher's own log a message of 480 MiB was committed, and one of 520 MiB
 
 - Timestamps were at first judged only in a job with dead letters, so that others would go on waiting until the topic was widened. But adding dead letters would then change what a logged step makes, and the replay would stop the job. Now there is one rule.
 - The header's few bytes looked like one more reason for a dead letter. But then no job can copy a topic to another with the same settings.
+
+## Details of the behaviour
+
+A dead letter is shortened until its own topic accepts it, and a reject of over 1,000,000 bytes is shortened and marked. If you tighten a limit while a message is on its way, the sink makes the dead letter, and the status does not count it. It has the topic as its `stage`, and `{stream, key, value}` as its `record`.
+
+A message that its topic can never accept becomes a dead letter, or else fails the job. The job then resumes exactly once if you add dead letters, filter the record out or raise the limit. This applies to a message that:
+
+- has no key, on a compacted topic;
+- is larger than `max.message.bytes` or `segment.bytes`, or within about 6% of that if the broker recompresses it;
+- has a timestamp beyond `message.timestamp.after.max.ms`, or within five minutes of `message.timestamp.before.max.ms`.

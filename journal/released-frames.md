@@ -46,6 +46,21 @@ Under global finality, four pairs had medians of 239, 196, 218 and 240 ms before
 
 Three pauses had worst waits of 0.74 to 1.10 s, against 0.75 to 1.00 before. Twelve kills in three runs had 0.62 to 1.24 s with a median of 1.00, against 0.54 to 1.28 with a median of 0.79. The runs' own medians were 257 to 367 ms against 245 to 303, while other work came and went. In the one pair that had equal medians, the kills' means were 0.70 s against 0.72. So it is not shown that kills cost no more, and that needs a quiet machine.
 
+## The waits after a kill
+
+They were timed again, with these changes taken out of a later build and put back, by turns. The rig had a period of 25 ms and a write of about 12, and every verdict was right.
+
+| on four cores of a busy machine | kills of each | calm median, ms: before; after | the kills' mean worst wait, ms: before; after |
+| --- | --- | --- | --- |
+| Nine workers, which leave cores idle | 18 | 134; 126 | 360; **338** |
+| Twenty, which saturate them | 12 | 195; 217 | 550; **644** |
+| The same, while the machine was busier still | 12 | 300; 298 | 799; **905** |
+
+**So kills cost no more while there are cores to spare, and about 0.1 s more when there are none.** Single kills there differ by 0.2 s, so each row alone shows little, but both agree with the first series.
+
+The likely cause is that any frame which is released makes all of a row's links due, and a takeover's frames do too. That passes by the limit on a takeover's writes, and a saturated machine pays for the packets.
+Leaving those frames out (`0eb5cdd1`) gave a mean of 609 ms against 681, in 24 kills each. That is the right size, but only 1.3 standard errors, so it has not been merged.
+
 ## Options that were turned down
 
 These times are computed, for a ledger write of 27 ms and 10 ms of steps and hops.

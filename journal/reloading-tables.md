@@ -44,3 +44,15 @@ An heir that has not watched the topic, or two removals between two looks, still
 
 A job that was killed, or is running, still fails. It has no stopping point to reshape from. The way on is to have the leader stop it and reshape it without ending its processes, which is a change to the protocol.
 `tarn upgrade` of a stopped job whose processes are still up does not look for the doubt, so its source fails in the same way.
+
+## Details of the behaviour
+
+When a job may have missed deletions:
+
+| the job | what happens | what to do |
+| --- | --- | --- |
+| Was stopped, and the topic alone can rebuild the table | It loads the table again before it joins anything | Nothing |
+| Was stopped, but the table was edited, imported or computed, or the job has dead letters; or starts from a savepoint | It refuses to start, and says why | Raise the version, and discard the source and the table |
+| Was running or had crashed, or has a stage with state before the table | It fails | Run `tarn recover`, and then upgrade with those discards |
+
+If you know that no key was deleted, start the job once with `--kafka-option trust.tombstones=true`.

@@ -79,7 +79,7 @@ Tried once by hand against 72ae7e51's binaries, under `tarn run` and as a cluste
 | The same once they had gone | Migrated; 200 outputs for 100 inputs, as due |
 | 72ae7e51 on the migrated job | Its launcher and worker exit, naming format 20. Its coordinator stays up to show that in the status. The new job ran on |
 
-## Other jobs, tried by a reviewer
+## Other jobs, tried in a review
 
 72ae7e51 saved each job below in mid-input, and this build went on. Each was compared with 72ae7e51's uninterrupted run on the same 600 records, 40% of them for one key. Each ran once in three ways:
 stopped once; stopped twice, upgraded, then moved, rescaled and killed; and with all processes killed five times as the job opened, twice on the log line of the migration.

@@ -74,3 +74,7 @@ With the command on the job's own four cores and disk, Kestrel's p99 rose from a
 - That `--from` and `--stream` were free names. Jobs have such flags of their own, so Tarn's yield to them.
 - That a former task's name is enough for its dealt rows. Its stages may go to several new vertices.
 - That a count can be imported by itself. A later `reorder` then waited 6 to 16 s for each key's earlier numbers, so its turns can be imported too.
+
+## Details of the behaviour
+
+An import fails as the job starts if its JSON or its Python classes do not fit. If you repeat such a failed import with other rows, `--start-at latest` is refused once the stream has grown. Pass `--start-at previous` if the new rows have not counted the new messages, or else the time at which they end.

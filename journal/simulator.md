@@ -177,3 +177,19 @@ The fix was held back for a while by the scenario `a_rollback_forgets_a_frontier
 seals out of the ledger and then waited for a commit, which is just what must not happen. It now asserts that nothing is committed, and so fails without the fix.
 With no commit, though, a frontier that was kept over the rollback could no longer move the next target, and the scenario passed with that bug put back. So it also
 compares the sink's frontier with the target.
+
+## The latest seeds
+
+All ran under local finality, without overflow checks, in batches of 5,000. Two batches in ten had no other flag, and two had `--thin`. One each had `--calling`, `--event-time`, `--operated`, `--zoned`, `--drilled`, and `--thin` with `--operated`.
+
+| protocol | seeds | failed |
+| --- | --- | --- |
+| `f3504233` | 50,000, from 1,800,000,000 on | None |
+| With stand-ins, `6ba5ef4e` | 90,000, from 2,100,000,000 on | One gave [wrong output](ending-a-restore.md#a-log-that-changed-between-two-readings). One met [a wrong check](thin-standbys.md#pruning) of the simulator's |
+| With that wrong output mended, `930cf900` | 200,000, from 2,100,100,000 on | Two met the same wrong check, and pass now. Two missed their deadline |
+| The same, with the check mended | 205,000, from 2,100,300,000 on | None |
+
+The two late ones are 2,100,150,788, and 2,100,207,613 with `--thin`. In a trial with twice the deadline, they ended 4.7 and 6.4 s after the true one, with right output. The deadline was left as it is.
+Both pass without the mend. With it, the first has one more rollback, and its faults last 24 s and not 21, which leaves a longer backlog. The second was not traced.
+
+**A wrong guess** was that 141,000 earlier seeds had shown all that local finality could do wrong. The million are still to be run.

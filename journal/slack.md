@@ -85,3 +85,7 @@ Old and new also ran side by side there, once each:
 Not measured: runs of ten faults, eight workers on four cores, spilled state, and the loss of the idle class by itself. A worst wait of 0.6 s after a crash has been seen only on the quieter host.
 
 [Later runs](against-72ae7e51.md), three of each, compare all the changes together with `72ae7e51`.
+
+## Details of the behaviour
+
+Building standbys, writing checkpoints and compaction yield to records. Each may use up to four cores on a worker while no input is queued, and half as much for every 20 ms of queueing. None of them ever stops, because each has a minimum share that rises to half a core.

@@ -67,12 +67,37 @@ The two reproducers of a frozen broker could not tell, in all but one of their f
 In that one, the case of the group passed and that of the hand-back failed, with a false eviction during the freeze, which is the case below. Run one at a time, at a load of 100 to 190, both then passed three times running, and once without their triggers.
 The soak passed, with 256 faults in 31 minutes and no growth. It ran before [the early check of the owner](a-wide-takeover.md#the-owners-check-beside-the-fence).
 
+## The goals, on the merged build
+
+These ran on one machine whose load was 115 to 390, with 12 workers and Kafka's default timeouts. Every verdict was right. Three of the scenarios had first been started side by side, and never caught up with their load, so they were run one at a time.
+They are of builds that had [a quicker read of the claim](stand-ins.md#the-claim), which has since been taken out. Only a takeover or a handover reads that.
+
+| fault | goal | worst waits | |
+| --- | --- | --- | --- |
+| Ten freezes of a replica of the job's group; apart | 1 s | 0.33 to 0.82 s | met |
+| Ten freezes before a hand-back; apart | 1 s | 0.46 to 0.79 s. On the killed worker, 1.02, 1.73 and eight under 0.9 | met, but for those two |
+| Freezes beside a takeover | 1 s | [0.2 to 0.8 s, or 8 to 10](stand-ins.md#with-real-processes) where the claims touch that broker | **missed** |
+| Ten stutters; the four ways that touch it | The control's, and 0.5 s | Within that in 35 of 40. Three were a stutter of 2.1 s later, and the others 0.6 and 2.8 s over | **missed** |
+| Ten resets, with the brokers' short timeouts | 1 s | 1.2 to 3.5 s, where the control had 0.5 to 3.0, on four cores at a load of 380 | it cannot tell |
+| Eighteen resets, in the report's own script | 1 s | 0.5 to 2.05 s. Three were over 1 s, all at a load near 300 | **missed** |
+| A quarter of one host's packets, nine times | 2 s | 2.15, 3.1 and 7.7 s at a load near 300, and later six of 1.0 to 1.4 s | **missed** |
+| A service that hangs, three times | Within its memory | 87 to 91 MiB of 256, with no eviction | met |
+| etcd away under a cap on memory, three times | It comes back | After 36 and 47 s. Once not within 150 s, though it was running and no worker had been killed | met twice |
+| A coordinator that returns, 72 times | No eviction | None | met |
+
+A pause of 0.6 s was not run, and nothing was run at 60 workers.
+
+The group of reproducers ran three times, and once without its triggers. The first pass, at a load near 300, had one failure, for lost packets, and two cases that could not tell. The second and the third passed whole. Without triggers the case of lost packets failed, at a load near 370.
+Its two cases of a frozen broker passed each time, but their limit is looser than the goal: payments apart waited 0.7 to 2.3 s. The job of the group stress was the adapted copy.
+
 ## What is left
 
 A sink that is itself taken over waited for the frozen broker in 10 of 10 faults, for 7.9 to 9.9 s with Kafka's defaults. Its open needs its transaction coordinator and a write to the job's claims.
 On six brokers each of those has a replica on the victim half of the time, and on thirty a tenth. In four traced faults one heir waited, for the whole 1.1 s in `InitProducerId`, whose coordinator had a follower on the frozen broker. The other three committed after 0.09 to 0.21 s.
 
-| a way round | why it was not built |
+[Stand-ins](stand-ins.md) have since taken the third of these ways.
+
+| a way round | why it was not built at first |
 | --- | --- |
 | Choose each sink's transactional id so that its coordinator's partition lies beside its output | That topic has 50 partitions, and thirty brokers have 4,060 sets of three. It would serve only small clusters, and only new jobs |
 | Send the markers ourselves, as Kafka's tool for hanging transactions does | It needs a right on the whole cluster, and epochs that no coordinator has given out |

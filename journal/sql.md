@@ -63,6 +63,7 @@ Two more came of reading. Arrow orders -0 and NaN by their bits, so no `DOUBLE` 
 Where the right side can fail, it is now a `CASE`.
 
 After those fixes, 16,000 fresh seeds gave 21,351 queries, of which 15,710 had rows, and all their 607,566 rows agreed. Joins by the bounds of windows came later, and have had about 2,500 seeds.
+At 68d7fb0e, with the new scanner of JSON, the 15,400 seeds from 6,000,000 on gave 20,587 queries. Of those, 15,177 had rows, and all their 573,376 rows agreed.
 
 The generator draws again when DuckDB itself overflows, since its integers and decimals are narrower. A sum of doubles, a mean, a variance and a transcendental function are compared to nine digits, and all else exactly.
 
@@ -108,3 +109,12 @@ Against Flink, the geometric mean went from 1.5 to 2.8. **The goal of three is m
 
 **What stands in the way,** by profiles on a crowded machine. In q7 each bid is a row of state under a key of its own, and goes to a standby too, which Flink's heap does not: the kernel takes 36% of the samples, much of it for fresh pages, and reading JSON 3%.
 In q5 no function has more than the allocator's 8%, and each auction makes five windows' rows that pass through a second window and a join. With `OVER`, finding rows of state leads, at 8%.
+
+## Running the oracle
+
+`python/tests/sql_oracle` makes seeded random queries and data, with nulls, skew and disorder. It runs each through crashes, rollbacks and rescales, and compares every row with DuckDB's. A function is accepted only once it generates it.
+
+```sh
+cargo build --release --workspace --example rehearse
+cd python/tests && ../../scripts/python run python -m sql_oracle --seeds 16000
+```

@@ -58,7 +58,7 @@ The faults came ten seconds apart and lasted three. Each figure below is the wor
 
 That explains the misses but does not excuse them. The control's relays ran on the same machines, one of which lost a third of its time, and its worst wait was 0.49 s.
 
-- **Tarn multiplies short stalls.** A machine that lost 60 to 80% never stood still for over 110 ms, yet payments waited 1.4 to 2.6 s, spread over every leg. We take it that each stall which crosses the end of a period costs a whole period, at every hop.
+- **Tarn multiplies short stalls.** A machine that lost 60 to 80% never stood still for over 110 ms, yet payments waited 1.4 to 2.6 s, spread over every leg. We took it that each stall costs a whole period at every hop, but [the cause was checkpoints](starved-workers.md).
 - **The evictions were right, but late and not lasting.** Each was of such a machine, three seconds or more into its burst, and the long waits ended with it. The machine was let in again within seconds, and one was evicted a second time.
   Most were reported as lost packets or unanswered messages, though those machines had sent no segment again: a processor that is taken away delays the kernel's acknowledgements too.
 - **The 5.13, 4.28 and 1.56 s were one broker's.** Its machine lost 50 to 69% for half a minute, and the clients' own appends took up to 3.3 s. Kafka leaves a slow leader its partitions. A control that passes for one minute does not rule that out in the next five.
@@ -99,3 +99,62 @@ A payment cost 102 µs of CPU: 6 in steps, 44 elsewhere in the workers and their
 | One, and so no relays, in two runs | 226 and 790; 175 and 506 | 30 to 31% | 13%; 18% | 43 |
 
 The runs with one were the noisier, so it may be no worse. But the packets and the periods cost what they did. At 600 workers the saving in links would be larger, and that has not been run.
+
+## The question for a second series
+
+This was written before any machine was borrowed. Since the first series, starts and fences have been redone, slow hosts are [kept out](keeping-slow-hosts-out.md), the shuffle is new, and the brokers' followers retry after 100 ms. None of that has run on separate machines, and one machine has neither a replicated write over a network nor a host that takes one VM's time.
+
+**With the same machines, load and thirty faults, do those changes meet the goals that the first series missed? And in the seconds in which they do not, what does a payment wait with no engine at all?**
+
+The first series could not answer the second part, since its control ran at another time and stolen time comes in bursts. So a light control now runs beside the job: 300 payments a second through the same brokers, with a relay on each workers' machine.
+
+## What the second series showed
+
+[The results](../bench/results/tenth-scale.md) have both later series. Every verdict was right, and every goal was missed, mostly by more than before. The machines were noisier: in most seconds one to three VMs were losing about 60% of their time, for 20 to 60 s each.
+
+**Replacing slow machines does not converge.** The control failed at 0.64 s. We replaced a client's machine and four relays', and it failed at 1.22 s. The client that we kept had lost under 9% in its trials, and now lost 39%.
+
+**The light control tells Kafka's misses from Tarn's.** These are the calm 100 s, as median, p99 and worst in ms, from a sample.
+
+| the most that a broker's VM lost in that second | seconds | Tarn | the light control |
+| --- | --- | --- | --- |
+| Under 20% | 29 | 162, 301, 537 | 30, 72, 165 |
+| 20 to 35% | 10 | 192, 402, 585 | 40, 148, 232 |
+| 35 to 50% | 10 | 227, 487, 733 | 57, 243, 320 |
+| Over 50% | 51 | 600, 13,282, 15,520 | 246, 3,972, 6,464 |
+
+- **A starved broker falls behind, and Kafka leaves it its partitions.** Each broker sent 45 MB a second, through a tunnel whose one thread took half a core. A VM that lost 60 to 70% sent only 38, so its backlog grew for most of a minute, and the clients' own appends took 15 s. Payments with no replica on it waited 1.6 s at most.
+  We first suspected Kafka's fixed socket buffers, but those were already off. Four of the five faults that cost over 2 s came beside such a broker.
+- **A starved workers' machine costs Tarn far more than it costs a relay.** At `--tolerate 2`, some such machine was a member in every second, and each second's worst wait was 0.7 to 1.9 s, where the relay on the same machines had 0.1 to 0.4. Just after two checkpoints it rose to 2.3 and 3.0 s.
+  Such a VM answers a packet after 18 ms in place of 2, and has about a core and a half left, which is what three workers and their tunnel use. Payments pass three machines and their standbys, and every late hop costs a period.
+- **The frozen broker's 3.8 s is partly the benchmark's.** The sinks' longest delay fell from 3.9 s to 2.2, as the followers' shorter retry had promised. Partitions of output that the broker had led were seen after 2.5 or 3.4 s, and the benchmark's reader asks who leads only once a second. We left the reader as it was.
+  The light control's readers had one partition each, so they never asked, and waited for the whole freeze. In the third series they had two.
+
+## The question for a third series
+
+This was written after the second series, and before more machines were borrowed. That series missed for two causes: a broker's VM that loses 60% of its time cannot move a sixth of the bytes, and a workers' VM that loses as much is neither evicted nor cheap.
+
+**Do twelve brokers of four cores, in place of six of six, ride out such a burst? And do paced checkpoints, with six cores for three workers in place of four, keep the waits near the control's?** Only these VMs show the bursts: a CPU quota on one machine starves a process, but not its kernel and its tunnel.
+
+## What the third series showed
+
+**Both helped, and the goals were still missed.** The hosts took more of the workers' time than ever, 17%. The machines and the build changed together, so no gain below belongs to one change.
+
+| | second series | third series |
+| --- | --- | --- |
+| Calm seconds in which a broker lost over 50%: median, p99 and worst, ms | 600, 13,282, 15,520 | 200, 453, 846 |
+| The worst wait around a checkpoint, beside a workers' machine that loses 60% | 2.3 and 3.0 s, at `--tolerate 2` | 1.0 s over four checkpoints, at `--tolerate 1` |
+| Faults that cost over 1 s, and over 2 s | 20 and 5 | 12 and 4 |
+
+| miss | cause |
+| --- | --- |
+| The calm median, 190 ms against 160 | Tarn added 158 ms to the light control's 32, where the goal leaves it about 125. One workers' machine lost 60% for the whole 100 s. A shuffle took 28 ms by the median, and 73 at the 90th percentile, so a tenth or more of them took three periods. Tarn added 132 ms in the second series' quiet seconds, so quiet machines would only just meet the goal |
+| Three faults of 2.5 to 3.6 s | One broker lost 66 to 69% for half a minute, and the light control waited 0.9 to 2.1 s. With half the bytes, a broker falls behind from about 65% in place of 55% |
+| One fault of 7.1 s, with a rollback | Two workers of a VM that was losing 79% were evicted, and 0.13 s later we cut another machine's power. That is two hosts at `--tolerate 1` |
+| Eight faults of 1.0 to 1.9 s | Each came while a workers' machine lost 52 to 66%, where calm seconds already had waits of 0.4 to 0.9 s. The light control waited under 0.41 s in seven of them, so these are Tarn's. Detection took 0.24 to 0.49 s, and most takeovers 0.15 to 0.6 s more |
+| The frozen broker's 3.7 s | The light control waited 3.8 s, and the clients' own appends 3.2. The sinks' longest delay was 2.7 s |
+| Eight evictions with no fault | Four were of VMs that were losing 63 to 79%. The other four were false: a machine that had been cut off was let in, and evicted again about a second after its return, for the packets that the cut had lost. That has been mended since, but not run on such machines |
+
+**What stands in the way.** A payment costs 120 µs of CPU, of which 7 are steps and 68 lie outside the workers, in the tunnels. A machine sends 8,000 packets a second, and each must wake a processor that its host may not run for 20 ms.
+So fewer hops and packets would help, and faster steps would not. Evicting by stolen time was tried on the second series' readings, and would have needed four to ten evictions a minute.
+The target was not run, since it has ten times as many such machines, and tenth scale had not passed.

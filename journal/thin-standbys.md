@@ -29,6 +29,9 @@ A checkpoint's objects were removed as soon as the next was complete, which is j
 
 The simulator fails a run in which a current replica counts on a pruned checkpoint, and the safeguard `SpareThin` shows that it would notice. A thin standby that did lose its objects would exit, and the job roll back, so the stake is time and not an answer.
 
+**A false alarm.** Seed 2100032105 with `--local --thin` failed that check. A handover and a new thin seat came in one epoch, so the new primary and that standby had the same role, on different workers.
+The standby was cut off and evicted, and its checkpoint rightly pruned. When it came back, the check took it for the primary, since it had looked only at the role. It now looks at the worker too.
+
 ## Planned moves
 
 Forbidding moves to a thin standby was the first plan. But on three hosts, a worker that returns with an empty disk gets only thin seats, and would never have run a large task again.

@@ -23,3 +23,7 @@ Two things followed that were not foreseen:
 **Cost.** A record takes 217 to 222 ns in a daily window by Copenhagen's clocks, against 98 to 103 ns in UTC (three runs in turn, on a crowded VM).
 
 **Limits.** If new rules move the end of an open window, its timer stays at the old instant. Weeks start on Thursdays, as 1970 did, and there are no months.
+
+## Details of the behaviour
+
+A window whose start is skipped begins at the jump, and a window whose start occurs twice begins the first time. Windows of an hour or less keep their length, unless the clocks change by a fraction of a step.

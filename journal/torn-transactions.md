@@ -54,3 +54,9 @@ that had been created again was searched for ever. And a missing right to read s
 - If the output has been deleted when the inquest is held, the job stops. A sink that is only quiet [has recorded that](bugs/kafka-11-position-believed.md), and needs no inquest.
 - Before transaction protocol 2, one epoch serves many transactions. A coordinator that comes back from a power cut with the end of its
   log missing could then commit half of a *later* one. Such brokers are [refused](bugs/kafka-10-transactions-on-any-release.md).
+
+## Details of the behaviour
+
+Before 4.0, or without `transaction.version` 2, a transaction coordinator that has lost the end of its log can commit half of a transaction. From 4.3 on, a partition that has no leader when a transaction ends is left out of it (KAFKA-20734).
+Either can double or lose output, so `sink=transactional` refuses those releases, even if the brokers are upgraded while the job runs. `trust.transactions=true` lifts the refusal, for example so that you can stop the job and change its sink.
+Any release can also commit a transaction in only some partitions if its coordinator is killed at the wrong moment, but Tarn [repairs that](torn-transactions.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Both fixes were in the launcher, which stays the build that it was through an upgrade.
 
-**Fix.** The commands ask whether the launcher is of an earlier release. `tarn upgrade` then makes the paths absolute itself, and refuses another `PYTHONPATH`. `tarn erase` erases what it can, and fails with the remedy.
+**Fix.** The commands ask whether the launcher is of an earlier release. `tarn upgrade` then refuses to start other code. At first it [made the paths absolute itself](../typed-failures.md#old-launchers-and-old-formats). `tarn erase` erases what it can, and fails with the remedy.
 
 **Cost.** One more request for each command.
 

@@ -43,4 +43,4 @@ nothing to do with the thread's. The test is `a_crash_beside_a_sleeping_stage_co
 
 **Checked.** Counting a thread's crashes apart from the stage's own was tried, and an independent review took it out. A stage that crashed once itself and once on a thread that it did wait for then went on, against P36
 and the guarantees. So did one whose pool names its threads otherwise than by number. No rule can spare the one stage and fail the other, since a stage that polls for a thread looks just like one that sleeps
-beside it. The guarantees say so, and either way the job's own code has ended two workers in ten minutes. The reviewer wrote the new error, and [the last check of the promises](../../bench/results/earlier-promises.md) saw it give both causes.
+beside it. The guarantees say so, and either way the job's own code has ended two workers in ten minutes. The new error came from the review, and [the last check of the promises](../../bench/results/earlier-promises.md) saw it give both causes.

@@ -1,6 +1,6 @@
 # operators-17: event-time timers missed gaps in a backlog, even after a sort
 
-**Showed.** A later record came before the timer in 9,893 of 31,991 gaps ([a new user](../a-new-user.md), second trial).
+**Showed.** A later record came before the timer in 9,893 of 31,991 gaps ([the second trial of the manual](../a-new-user.md)).
 
 **Cause.** A stage took a step's records first and its watermark afterwards. From a backlog, one step's records span many gaps.
 

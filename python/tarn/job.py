@@ -71,6 +71,8 @@ class Job:
         self._functions: list[tuple[str, Callable[..., Any]]] = []
         self._names: set[str] = set()
         self._key_types: dict[str, Any] = {}
+        # For stages that are erased by other keys than their own.
+        self._erased_key_types: dict[str, Any] = {}
         self._key_checks: dict[str, _keys.StoredKeys] = {}
         # For each stage, the hint of what it keeps, and the value that this starts with.
         self._value_types: dict[str, tuple[Any, object]] = {}
@@ -170,6 +172,7 @@ class Job:
     def _debezium_source(self, name: str, stream: str, format: Debezium[Any, Any], timing: Any) -> Stream[Any]:
         self._names.update(f"{name}-{stage}" for stage in ("shard", "rows", "check"))
         self._key_types[f"{name}-rows"] = str
+        self._erased_key_types[f"{name}-rows"] = format.key_type
         made = self._add(lambda job, _: job.debezium_source(name, stream, format._native, timing))
         return Stream(self, made, cast(Any, Change if timing else tuple)[format.key_type, Any])
 
@@ -361,7 +364,7 @@ class Job:
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
         succession = Succession(self.version, self._key_checks, self._value_checks, self._record_checks)
         parsers, checks = (
-            (KeyReader(self._key_types, self._key_checks), self._parse_value),
+            (KeyReader(self._key_types | self._erased_key_types, self._key_checks), self._parse_value),
             (self._check_default, succession),
         )
         job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)

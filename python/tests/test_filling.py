@@ -3,9 +3,10 @@
 import time
 from pathlib import Path
 
+import duckdb
 import pytest
-from known_issues import launch, script, stop
-from support import Launcher
+from known_issues import expect, known_issue, launch, script, settled, stop
+from support import Launcher, wait_for
 
 JOB = """
 job = tarn.Job("cards", version={version})
@@ -54,3 +55,48 @@ def test_a_new_feature_and_a_new_stage_are_unknown_until_full_through_a_kill_and
         job.send("in", now_us + 23 * HOUR_US, now_us + 49 * HOUR_US // 2)
         assert job.values("out", 4)[2:] == [{"old_1d": 3, "new_1d": None}, {"old_1d": 3, "new_1d": 3}]
         assert [it["n_1d"] for it in job.values("shops", 3)] == [None, None, 3]
+
+
+def test_a_job_that_was_not_stopped_cannot_gain_a_feature(tmp_path: Path) -> None:
+    with launch(tmp_path, OLD) as job:
+        status = job.await_protection()
+    pids = [it["pid"] for it in status["workers"]]
+    wait_for(lambda: not any(Path(f"/proc/{it}/exe").exists() for it in pids))
+    with launch(tmp_path, OLD.replace('["old"]', '["old", "new"], while_filling="unknown"')) as job:
+        assert 'feature "new" is new, or has a longer range or lag' in settled(job)
+
+
+@pytest.mark.parametrize("choice", ["", 'while_filling="unknown"'])
+def test_a_feature_that_an_imported_history_lacks_is_unknown(tmp_path: Path, choice: str) -> None:
+    now_us = int(time.time()) * 10**6
+    with launch(tmp_path, OLD) as job:
+        job.await_protection()
+        job.send("in", now_us - HOUR_US)
+        job.values("out", 1)
+        job.tarn("savepoint", str(tmp_path / "saved"))
+    duckdb.execute(f"COPY (FROM '{tmp_path}/saved/card/values/*.parquet') TO '{tmp_path}/edited.parquet'")
+    (folder := tmp_path / "next").mkdir()
+    flags = ["--from", str(tmp_path / "saved"), "--yes", "--import", f"card={tmp_path}/edited.parquet"]
+    with launch(folder, OLD.replace('["old"]', f'["old", "new"], {choice}'), *flags) as job:
+        job.await_protection()
+        job.send("in", now_us, now_us + 47 * HOUR_US // 2)
+        assert job.values("out", 2) == [{"old_1d": 2, "new_1d": None}, {"old_1d": 2, "new_1d": 2}]
+
+
+@known_issue("an import while filling")
+def test_a_stage_that_is_filling_has_its_values_once_its_history_is_imported(tmp_path: Path) -> None:
+    now_us, both = int(time.time()) * 10**6, OLD.replace('["old"]', '["old", "new"], while_filling="unknown"')
+    with launch(tmp_path, OLD) as job:
+        job.await_protection()
+        upgrade(job, both)
+        job.send("in", now_us)
+        job.values("out", 1)
+        job.tarn("savepoint", str(tmp_path / "saved"))
+    # There was no record before the upgrade, so these rows are all the history of both features.
+    duckdb.execute(f"COPY (FROM '{tmp_path}/saved/card/values/*.parquet') TO '{tmp_path}/whole.parquet'")
+    (folder := tmp_path / "next").mkdir()
+    flags = ["--from", str(tmp_path / "saved"), "--yes", "--import", f"card={tmp_path}/whole.parquet"]
+    with launch(folder, both, *flags) as job:
+        job.await_protection()
+        job.send("in", now_us)
+        expect(job.values("out", 1)[0]["new_1d"], 2, symptom=None)

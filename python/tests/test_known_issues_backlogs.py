@@ -1,4 +1,4 @@
-"""Open bugs in which a backlog gives other answers than the live job; see docs/known-issues.md.
+"""Open bugs in which a backlog gives other answers or figures than the live job; see docs/known-issues.md.
 
 A `TestRun` merges no backlog, so these need real processes.
 """
@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from known_issues import expect, known_issue, launch, script
-from support import Launcher
+from support import Launcher, wait_for
 
 START_US, MINUTE_US = 1_700_000_000_000_000, 60_000_000
 
@@ -65,3 +65,34 @@ job.source("payments", int).key_by(lambda _: 7).join_table(limits, lambda _, it:
 def test_a_backlog_is_joined_with_a_table_as_it_was(tmp_path: Path) -> None:
     with catching_up(tmp_path, LIMITED, ("limits", 100), ("payments", 1), ("limits", 200)) as job:
         expect(job.values("out", 1), [[100]], symptom=[[200]])
+
+
+HELD_BACK = """
+import asyncio, os, sys, time
+while "worker" in sys.argv and not os.path.exists("start"):
+    time.sleep(0.01)
+async def service(_: int) -> None:
+    await asyncio.sleep(600)
+job = tarn.Job("behind")
+payments = job.source("payments", int).key_by(lambda it: it)
+payments.lookup(service, ask=int, finish=lambda it, _: it, read_only=True, timeout=600).sink("out")
+"""
+
+
+@known_issue("lag after a start")
+def test_the_lag_includes_the_time_that_input_has_waited_for_the_jobs_first_start(tmp_path: Path) -> None:
+    def counts_from() -> str:
+        asked_at, lag_s, answered_at = time.monotonic(), job.status().get("lag_ms", 0) / 1000, time.monotonic()
+        # A job's clock is that of its machines to within a second.
+        if lag_s <= answered_at - started_at + 1:
+            return "the start" if lag_s else ""
+        return "its arrival" if lag_s >= asked_at - sent_by - 1 else "neither"
+
+    with launch(tmp_path, HELD_BACK) as job:
+        wait_for(job.status)
+        job.send("payments", 1)
+        sent_by = time.monotonic()
+        time.sleep(3)
+        started_at = time.monotonic()
+        (tmp_path / "start").touch()
+        expect(wait_for(counts_from), "its arrival", symptom="the start")

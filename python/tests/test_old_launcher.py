@@ -1,4 +1,4 @@
-"""Commands allow for a `tarn run` from before stored format 24, which stays through an upgrade."""
+"""Commands do not rely on a `tarn run` from before stored format 24, which stays through an upgrade."""
 
 import json
 import os
@@ -48,12 +48,11 @@ def tarn(url: str, folder: Path, words: str) -> subprocess.CompletedProcess[str]
     )
 
 
-def test_an_upgrade_names_the_script_of_its_own_folder(url: str, tmp_path: Path) -> None:
+def test_an_upgrade_that_could_run_the_old_script_is_refused(url: str, tmp_path: Path) -> None:
     (tmp_path / "job.py").touch()
     done = tarn(url, tmp_path, "upgrade --dir . -- python ./job.py")
-    assert done.returncode == 0, done.stderr
-    order = json.loads(next(tmp_path.glob("upgrade-*.json")).read_text())
-    assert bytes(order["job"][1]["Unix"]) == bytes(tmp_path / "job.py")
+    assert done.returncode == 1 and "run `tarn stop`" in done.stderr
+    assert not list(tmp_path.glob("upgrade-*.json"))
 
 
 def test_an_erasure_does_not_vouch_for_retired_workers(url: str, tmp_path: Path) -> None:

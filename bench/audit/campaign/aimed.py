@@ -13,6 +13,7 @@ from launcher import LauncherRound
 from records import LostRecordRound
 from rounds import Round
 from singly import SingleRound, between, paused
+from stand_ins import StandInRound
 
 
 class DeposedRound(LostRecordRound):
@@ -179,4 +180,4 @@ class EditedRound(LauncherRound):
             super().storm()
 
 
-AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, TradeRound, ForgottenRound, LeapRound, EditedRound)}
+AIMED = {it.MODE: it for it in (DeposedRound, MendedRound, ReturnRound, ElectionRound, TradeRound, ForgottenRound, LeapRound, EditedRound, StandInRound)}

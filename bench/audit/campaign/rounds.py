@@ -49,7 +49,7 @@ def draw_settings(draw, options):
     if flags["relays"] == "always" or flags["report-tree"] == "always":
         it["doubled"] = draw.randint(0, it["hosts"] - 1)
     it |= dict(large=draw.choice([0.002, 0.002, 0.03]), switches=draw.random() < 0.4, renames=draw.random() < 0.3, clocks=draw.random() < 0.25, stretch=1, python=False, stripes=1)
-    it |= dict(dense=False, joins=False, planted=False, zones=False)
+    it |= dict(dense=False, joins=False, planted=False, zones=False, stores=1)
     flags |= {"cut-interval": "5s"} if draw.random() < 0.12 else {}
     fix_settings(it, flags, options)
     return it, flags
@@ -108,7 +108,8 @@ class Round:
         seats = (spare if it["apart"] else self.hosts + spare)[: it["coordinators"]]
         layout = [(node, "worker", 0) for node in self.hosts] + [(node, "worker", 1) for node in self.hosts[: it["doubled"]]]
         flags |= {"workers": len(layout), "tolerate": it["tolerate"], "kafka": stores.kafka, "etcd": stores.etcd}
-        flags |= {"checkpoints": f"{stores.bucket}/{self.prefix}"} | ({"postgres": stores.postgres} if it["tables"] else {})
+        places = [f"{stores.bucket}/{self.prefix}{number or ''}" for number in range(it["stores"])]
+        flags |= {"checkpoints": ",".join(places)} | ({"postgres": stores.postgres} if it["tables"] else {})
         layout += [(node, "coordinator", 0) for node in seats]
         self.nodes = list(dict.fromkeys(self.hosts + seats))
         self.disks = {node: Disk(self.folder / node.name) for node in self.nodes}

@@ -44,7 +44,17 @@ pub fn lazy_reads(name: &str, options: Options) -> Result<Report> {
 /// way to slow the bucket's links down.
 pub fn conduct(
     name: &str,
+    options: Options,
+    story: impl FnOnce(&mut Run, &FarBucket, &dyn Fn()) -> Result<()>,
+) -> Result<Report> {
+    conduct_with_stores(name, options, 1, story)
+}
+
+/// The same, with checkpoints in so many stores.
+pub fn conduct_with_stores(
+    name: &str,
     mut options: Options,
+    stores: usize,
     story: impl FnOnce(&mut Run, &FarBucket, &dyn Fn()) -> Result<()>,
 ) -> Result<Report> {
     options.engine.workers.get_or_insert(3);
@@ -56,7 +66,7 @@ pub fn conduct(
     let task_bytes = options.shape.cards * options.parameters.profile_bytes / u64::from(options.engine.parallelism());
     let bytes_per_second = task_bytes / DOWNLOAD_SECONDS;
     options.engine.extra_flags.push(format!("--rebuild-rate={bytes_per_second}B/s"));
-    let bucket = FarBucket::start(&mut options.engine)?;
+    let bucket = FarBucket::start(&mut options.engine, stores)?;
     let mut report = Run::conduct(name, &options, |run| {
         // Until a standby has followed a checkpoint of the whole state, its files are its own, and the bucket lacks them.
         for _ in 0..2 {
@@ -66,8 +76,11 @@ pub fn conduct(
         run.note(format!("{} lazy starts, and {} reads of the bucket", count(run, "lazy_starts"), bucket.reads()));
         outcome
     })?;
-    for FaultReport { fault, gap_ms, worst_wait_ms, .. } in &report.faults {
-        report.notes.push(format!("gap {gap_ms:>6.0} ms, worst wait {worst_wait_ms:>6.0} ms: {fault}"));
+    for FaultReport { fault, gap_ms, worst_wait_ms, protected_again_ms, .. } in &report.faults {
+        let promotable_ms = protected_again_ms.unwrap_or(f64::NAN);
+        report.notes.push(format!(
+            "gap {gap_ms:>6.0} ms, worst wait {worst_wait_ms:>6.0} ms, promotable after {promotable_ms:>6.0} ms: {fault}"
+        ));
     }
     Ok(report)
 }

@@ -57,7 +57,7 @@ pub fn timed(name: &str, mut options: Options) -> Result<Report> {
 fn double(run: &mut Run, parallelism: u32) -> Result<()> {
     run.engine.await_status("every standby to have its files", |status| status.protected)?;
     let fetched_bytes = |run: &Run| count(run, "downloaded_bytes") + count(run, "copied_bytes");
-    let before_bytes = fetched_bytes(run);
+    let (before_bytes, downloaded_before_bytes) = (fetched_bytes(run), count(run, "downloaded_bytes"));
     run.strike(&format!("tarn upgrade --parallelism {parallelism}"), |run| {
         let upgrading = run.engine.begin_rescale(parallelism)?;
         run.engine.finish_command(upgrading)?;
@@ -67,7 +67,10 @@ fn double(run: &mut Run, parallelism: u32) -> Result<()> {
     run.engine.await_status("every copy to have its files", |status| status.protected && !is_downloading(status))?;
     let (size_bytes, state_bytes) =
         (fetched_bytes(run) - before_bytes, run.options.shape.cards * run.options.parameters.profile_bytes);
-    run.note(format!("the doubling to {parallelism} fetched {} MB", size_bytes / 1_000_000));
+    let downloaded_bytes = count(run, "downloaded_bytes") - downloaded_before_bytes;
+    let [size_mb, downloaded_mb] = [size_bytes, downloaded_bytes].map(|it| it / 1_000_000);
+    run.note(format!("the doubling to {parallelism} fetched {size_mb} MB, of which {downloaded_mb} from the store"));
+    ensure!(downloaded_bytes < state_bytes / 10, "it downloaded much of its state");
     ensure!(size_bytes < state_bytes / 4, "it fetched much of its state");
     Ok(())
 }

@@ -41,7 +41,7 @@ pub fn client_config(
 ) -> Result<ClientConfig> {
     let unusable = |path: &Path, why: &dyn std::fmt::Display| {
         let path = path.display();
-        Error::Fatal(format!("cannot use {path} for TLS with {server}: {why}; it must be an unencrypted PEM file"))
+        Error::fatal(format!("cannot use {path} for TLS with {server}: {why}; it must be an unencrypted PEM file"))
     };
     let certificates = |path| read(path).map_err(|why| unusable(path, &why));
     let mut roots = RootCertStore::empty();

@@ -10,23 +10,21 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
+use tarn_protocol::Halt;
 
 /// A first load may take this much longer than tombstones are kept, or a topic that keeps them for a moment could never be loaded.
 const LOAD_GRACE_MS: u64 = 60_000;
 const RETENTION_AGE_MAX_MS: u64 = 10_000;
 
-/// How the fatal error of a [`ChangelogReader`] of this stream begins.
-pub fn may_lack_deletions(stream: &str) -> String {
-    format!("the job may have missed deletions in input {stream:?}")
-}
-
 fn too_late(stream: &str, partition: u32, behind: Duration, retention: Duration) -> Error {
-    Error::Fatal(format!(
-        "{}: it has not been at the end of partition {partition} for {}, and Kafka has compacted what it has yet to read, \
+    Error::Fatal(Halt::missed_deletions(
+        stream,
+        format!(
+            "it has not been at the end of partition {partition} for {}, and Kafka has compacted what it has yet to read, \
          keeping tombstones for only {} (delete.retention.ms); see docs/time-and-tables.md",
-        may_lack_deletions(stream),
-        humantime::format_duration(Duration::from_secs(behind.as_secs() + 1)),
-        humantime::format_duration(retention),
+            humantime::format_duration(Duration::from_secs(behind.as_secs() + 1)),
+            humantime::format_duration(retention),
+        ),
     ))
 }
 
@@ -133,10 +131,12 @@ impl ChangelogReader {
         if found >= messages || input.compaction(stream).await? == Compaction::Off {
             return Ok(leader_epoch);
         }
-        Err(Error::Fatal(format!(
-            "{}: partition {partition} changed leaders during its first load, and the new one has compacted it further; see \
-             docs/time-and-tables.md",
-            may_lack_deletions(stream)
+        Err(Error::Fatal(Halt::missed_deletions(
+            stream,
+            format!(
+                "partition {partition} changed leaders during its first load, and the new one has compacted it further; see \
+             docs/time-and-tables.md"
+            ),
         )))
     }
 

@@ -9,9 +9,6 @@ use std::time::Duration;
 /// A compressed message that unpacks to more than this is [truncated](Batch::is_truncated).
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
-/// Part of a reader's fatal error if what comes next is damaged, so that [`Input::continuity`] finds it unreadable.
-pub const UNREADABLE: &str = "cannot be read from offset";
-
 /// Where a job's sources read.
 #[async_trait]
 pub trait Input: Send + Sync {

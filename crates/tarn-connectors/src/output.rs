@@ -56,6 +56,17 @@ impl Position {
     }
 }
 
+/// What a sink lets a store do, to open it sooner.
+#[derive(Clone, Copy)]
+pub struct Opener<'a> {
+    /// If the store numbers the writer before it has done the rest, it tells this then: any open that begins after that will
+    /// fence this writer, and cannot be fenced by it.
+    pub numbered: &'a Notify,
+    /// Whether the writer may share its predecessor's number for a while. That one may then still store the beginning of what
+    /// both would write, under a frontier of its own, so neither can [settle](Writer::commit_and_settle) a tick.
+    pub may_stand_in: bool,
+}
+
 /// Where a job's sinks write.
 #[async_trait]
 pub trait Output: Send + Sync {
@@ -74,9 +85,8 @@ pub trait Output: Send + Sync {
     /// protocol is safe with either. A rollback's coordinator calls this too, and drops the writer.
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)>;
 
-    /// The same. If the store numbers the writer before it has done the rest, it tells `numbered` then: any open that begins
-    /// after that will fence this writer, and cannot be fenced by it.
-    async fn open_telling(&self, sink: Role, _numbered: &Notify) -> Result<(Box<dyn Writer>, Position)> {
+    /// The same, for a sink that means to write.
+    async fn open_for(&self, sink: Role, _opener: Opener<'_>) -> Result<(Box<dyn Writer>, Position)> {
         self.open(sink).await
     }
 

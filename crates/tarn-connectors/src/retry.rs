@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use tarn_protocol::Halt;
 
 /// What this process has been retrying for a while. Each lasts as long as the [`Backoff`] that it belongs to keeps it.
 static TROUBLES: Mutex<Vec<Weak<str>>> = Mutex::new(Vec::new());
@@ -90,7 +91,7 @@ impl Backoff {
 pub async fn persist<T, F: Future<Output = Result<T>>>(
     what: &'static str,
     mut call: impl FnMut() -> F,
-) -> std::result::Result<T, String> {
+) -> std::result::Result<T, Halt> {
     // A store's client may try for a long time before it gives its first error, and that time counts too.
     let mut backoff = Backoff { failing_since: Some(Instant::now()), ..Backoff::new(what) };
     loop {

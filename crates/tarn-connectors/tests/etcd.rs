@@ -546,7 +546,8 @@ async fn a_refusal_is_believed_only_if_every_member_that_answers_gives_one() {
     let is_put_off = async || matches!(beside(&leaderless).read().await, Err(Error::Unavailable(_))).then_some(());
     eventually("a member that disagrees leaves the call open", is_put_off).await;
     for other in [&denying, "127.0.0.1:1"] {
-        let is_denied = |outcome| matches!(outcome, Some(Error::Fatal(why)) if why.contains("permission denied"));
+        let is_denied =
+            |outcome| matches!(outcome, Some(Error::Fatal(why)) if why.message.contains("permission denied"));
         let are_denied = async || {
             let (read, swap) = (beside(other).read().await, beside(other).swap(1, None, "b".into()).await);
             (is_denied(read.err()) && is_denied(swap.err())).then_some(())

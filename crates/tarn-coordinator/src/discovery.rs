@@ -96,7 +96,8 @@ mod tests {
 
     fn board(id: u64, name: &str) -> Board {
         let (id, name, address) = (CoordinatorId(id), name.to_owned(), String::new());
-        Board::new(Notice { id, name, address, http: None, pid: 0, identity: Default::default(), renewals: 0 })
+        let identity = Default::default();
+        Board::new(Notice { id, name, address, http: None, pid: 0, identity, fingerprint: None, renewals: 0 })
     }
 
     #[tokio::test]

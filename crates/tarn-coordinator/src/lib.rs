@@ -25,7 +25,7 @@ use tarn_connectors::etcd;
 use tarn_plan::program::Program;
 use tarn_protocol::coordinator::Action;
 use tarn_protocol::message::Order;
-use tarn_protocol::{Assignment, Coordinator, CoordinatorId, Epoch, Record, Stamp, Tick, Time, WorkerId};
+use tarn_protocol::{Assignment, Coordinator, CoordinatorId, Epoch, Halt, Record, Stamp, Tick, Time, WorkerId};
 use tarn_runtime::clock::Clock;
 use tarn_runtime::job::{Instance, Job};
 use tarn_runtime::net::{self, FromWorker, Notice};
@@ -81,7 +81,7 @@ enum Note {
     /// The answer to a read or a swap.
     Store(tarn_connectors::Result<Record>),
     SinkFenced,
-    SinksFenced(Epoch, Result<Tick, String>),
+    SinksFenced(Epoch, Result<Tick, Halt>),
     /// The output's claim has reached this epoch.
     Claimed(Epoch),
     LedgerMarked(Vec<u64>),
@@ -131,7 +131,7 @@ struct CoordinatorLoop {
     /// Keeps in the status why the last checkpoint was given up.
     checkpoint_warning: Option<Arc<str>>,
     /// Why the output can never be claimed or its sinks fenced, until that is stored.
-    halt: Option<(Epoch, String)>,
+    halt: Option<(Epoch, Halt)>,
     /// The upgrade, by the epoch in which it was asked for, whose first checkpoint is complete.
     saved_ahead_for: Option<Epoch>,
 }
@@ -179,6 +179,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         http: web.as_ref().map(|web| anyhow::Ok(status::http::advertised(settings, web.local_addr()?))).transpose()?,
         pid: std::process::id(),
         identity: job.identity.clone(),
+        fingerprint: Some(job.fingerprint),
         renewals: 0,
     };
     job.store_check.identify(me.id);
@@ -417,7 +418,7 @@ impl CoordinatorLoop {
                 self.adopt(record)?;
                 return Ok(true);
             }
-            Note::Store(Err(tarn_connectors::Error::Fatal(reason))) => bail!(Refusal(reason)),
+            Note::Store(Err(tarn_connectors::Error::Fatal(reason))) => bail!(Refusal::from(reason)),
             Note::Store(Err(_)) => self.coordinator.on_store(now, None),
             Note::SinkFenced => {
                 self.coordinator.on_sink_fenced(now);
@@ -467,6 +468,7 @@ impl CoordinatorLoop {
             record.version
         );
         job.check_against(&record)?;
+        admission::refuse_return_in_upgrade(job, &record)?;
         // A job of other logic had no process left when this one started. It has one now, or has taken over since.
         // But a successor has to expect that the stopped job's spare takes the lead just before it is dismissed.
         let is_expected = job.settings.upgrade && record.progress.awaits_successor();
@@ -529,7 +531,7 @@ impl CoordinatorLoop {
             self.coordinator.halt(now, *rollback, reason.clone());
         }
         if let Some(reason) = self.process.wrong_time.get() {
-            self.coordinator.halt(now, self.coordinator.record().assignment.rollback, reason.clone());
+            self.coordinator.halt(now, self.coordinator.record().assignment.rollback, reason.clone().into());
         }
         if self.coordinator.record().progress.has_ended() {
             // Whatever runs next may be other code.

@@ -83,6 +83,8 @@ pub struct Prepared {
     pub vertex: VertexId,
     /// Whether every task of the vertex has every key.
     pub is_broadcast: bool,
+    /// For a key of `change`, the key whose task has it.
+    pub owner_of: fn(&[u8]) -> &[u8],
     /// With the keys of all tasks.
     pub change: Change,
     /// Whether the stage can be asked which keys have state.

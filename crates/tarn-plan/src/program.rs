@@ -11,7 +11,7 @@ mod terms;
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
-pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, VERSIONS, default_in};
+pub use terms::{BROADCAST, DEFAULT_OF, Hints, IMPORTED_US, Terms, VERSIONS, default_in};
 
 use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;

@@ -1,7 +1,7 @@
 //! The record in the control store: who runs what, and how far the job has come.
 
 use crate::{
-    Claim, CoordinatorId, Epoch, Grid, JobPhase, Provenance, Role, STORE_LOSS, TaskId, Tick, Version, Waiver, WorkerId,
+    Claim, CoordinatorId, Epoch, Grid, Halt, JobPhase, Provenance, Role, TaskId, Tick, Version, Waiver, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -167,7 +167,7 @@ pub struct Progress {
     /// the job [is restoring](Record::is_restoring) until that is cleared.
     pub none_final_from: Option<Epoch>,
     /// Why the job has stopped, if it has (rule 12).
-    pub halt: Option<String>,
+    pub halt: Option<Halt>,
     /// Whether it runs, or is on its way to a stopping point or from one.
     pub phase: JobPhase,
     /// Whether its last stop did without reading the checkpoint back. Only an upgrade did when the layout was pinned.
@@ -187,7 +187,7 @@ pub struct Progress {
 impl Progress {
     /// Whether the job has failed, and has a checkpoint that it could go on from by giving something up.
     pub fn allows_waiver(&self) -> bool {
-        let can_help = |reason: &String| self.phase != JobPhase::Reshaping || reason.starts_with(STORE_LOSS);
+        let can_help = |halt: &Halt| self.phase != JobPhase::Reshaping || halt.cause.is_beyond_former_code();
         self.started && self.halt.as_ref().is_some_and(can_help)
     }
 

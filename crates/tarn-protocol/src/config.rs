@@ -115,6 +115,8 @@ pub enum Safeguard {
     NameWireFirst,
     /// Rule 4: a partition's floor is not raised while a batch is in flight.
     FloorBehindBatch,
+    /// Rule 4: a stand-in raises no floor but by a batch of its own, and drops no partition from its bookmark.
+    StandInKeepsFloors,
     /// Rule 4: an open puts a marker in every partition that the bookmark lists, and reads up to that. This and the next
     /// three are a connector's to keep, so the simulator takes them from its model of one.
     FenceListed,
@@ -244,6 +246,12 @@ impl Limits {
     /// log to send to both, which may be more than a store or a link will take.
     pub(crate) fn log_window_bytes(&self) -> usize {
         128 * self.message_bytes
+    }
+
+    /// How much of the unsent output may wait for consumers that are at work. A long queue carries a task through a stall,
+    /// but makes a slower consumer no quicker. And every cut copies it to the standbys (`journal/short-queues.md`).
+    pub(crate) fn surplus_bytes(&self) -> usize {
+        self.unsent_bytes / 8
     }
 
     /// The credit of a channel, which is what it can carry in one round trip.

@@ -35,6 +35,7 @@ mod flow;
 #[cfg(test)]
 mod fuzz;
 mod grid;
+mod halt;
 mod history;
 mod ids;
 mod job_phase;
@@ -62,6 +63,7 @@ pub use config::{Carry, Config, Finality, Limits, Safeguard};
 pub use coordinator::Coordinator;
 pub use cut::meta_of_part;
 pub use grid::Grid;
+pub use halt::{Cause, Halt};
 pub use history::Claim;
 pub use ids::{CoordinatorId, Epoch, Role, TaskId, Tick, Time, WorkerId};
 pub use job_phase::{JobPhase, meta_at_rest};
@@ -74,8 +76,7 @@ pub use settling::Settling;
 pub use topology::{Topology, Vertex, VertexId};
 pub use trace::TraceEvent;
 pub use waiver::{
-    CutBack, LEDGER_LOSS, Repairs, STORE_LOSS, Waiver, emptied_part, frames_between, part_between, part_with_meta,
-    uncommitted_in_part, unrestorable, unrestorable_task,
+    CutBack, Repairs, Waiver, emptied_part, frames_between, part_between, part_with_meta, uncommitted_in_part,
 };
 pub use watermark::{Backlog, Reliance, Watermark, Watermarks, with_backlog};
 pub use worker::Worker;

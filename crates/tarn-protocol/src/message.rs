@@ -1,7 +1,8 @@
 //! Everything that workers and coordinators say to each other. Any of it may be lost, repeated or late.
 
 use crate::{
-    CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Settling, Stamp, TaskId, Tick, Watermarks, WorkerId,
+    CoordinatorId, Epoch, Halt, Lag, Progress, Record, Reliance, Role, Settling, Stamp, TaskId, Tick, Watermarks,
+    WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -239,7 +240,7 @@ pub struct Report {
     /// A takeover failed rule 8's check, so the job must roll back.
     pub lost_decisions: bool,
     /// Why the job must stop, if it must.
-    pub halt: Option<String>,
+    pub halt: Option<Halt>,
     /// Members that have stopped answering it.
     pub unreachable: Vec<WorkerId>,
     /// Unless this is turning, the rest of the report is as old as the last round.

@@ -75,6 +75,11 @@ impl Topology {
         (VertexId(vertex), task.0 - self.starts[vertex])
     }
 
+    /// Whether this task's sink, if it has one, commits the frontier for the sake of calls that write (rule 14).
+    pub fn settles(&self, task: TaskId) -> bool {
+        self.locate(task).1 == 0
+    }
+
     /// The task that should share a worker with this one. A source task and the task of the same index in the first
     /// vertex that it feeds are each other's partners, if the two vertices have the same parallelism.
     pub fn partner(&self, task: TaskId) -> Option<TaskId> {

@@ -16,7 +16,8 @@ pub enum TraceEvent {
     WentLive,
     /// Rule 8's check failed.
     CheckFailed,
-    /// A consumer that was restored again could not get as far as its predecessor, so the whole job must roll back.
+    /// A consumer that was restored again could not get as far as its predecessor, or a producer may differ from its own.
+    /// So the whole job must roll back.
     RestoreAbandoned,
     /// A sink's first transaction was committed.
     FirstCommit,

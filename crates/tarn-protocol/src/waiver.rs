@@ -11,14 +11,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// How every reason for a halt starts that is a gap in the ledger.
-pub const LEDGER_LOSS: &str = "the ledger has lost decisions that it confirmed";
-/// The same for [`unrestorable`].
-const STATE_LOSS: &str = "cannot restore the state of task ";
-/// How every reason starts that is a store which is older than the checkpoint. No code mends that, so it may be waived
-/// even by a job that is reshaping, which then goes on reshaping.
-pub const STORE_LOSS: &str = "a store has lost what it had confirmed";
-
 /// What an operator agreed to give up, so that a failed job could go on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Waiver {
@@ -72,17 +64,6 @@ impl Repairs {
         let own = self.cut_backs.iter().filter(|it| it.stream == stream && it.partition == partition);
         own.fold(offset, |offset, cut_back| offset.min(cut_back.end))
     }
-}
-
-/// The reason for a halt that is a fault in one task's share of the checkpoint.
-pub fn unrestorable(task: TaskId, why: String) -> String {
-    format!("{STATE_LOSS}{task}: {why}")
-}
-
-/// The task that such a reason names, also behind [`STORE_LOSS`].
-pub fn unrestorable_task(reason: &str) -> Option<TaskId> {
-    let reason = reason.strip_prefix(STORE_LOSS).and_then(|rest| rest.strip_prefix(": ")).unwrap_or(reason);
-    reason.strip_prefix(STATE_LOSS)?.split_once(':')?.0.parse().ok().map(TaskId)
 }
 
 /// `part` with another meta, for a task that starts without its state. It is no longer of the checkpoint's cut, so no

@@ -40,6 +40,7 @@ impl Debezium {
 impl DebeziumRows for Debezium {
     type Key = Key;
     type Value = Record;
+    type JoinKey = Key;
 
     fn key(&self, row: Row<'_>) -> Result<Key, Error> {
         let key: Py<PyAny> = row.as_key(|row| self.keys.decode_row(row))?;
@@ -49,6 +50,10 @@ impl DebeziumRows for Debezium {
     fn value(&self, row: Row<'_>) -> Result<Record, Error> {
         let value: Py<PyAny> = self.values.decode_row(row)?;
         python(|py| Record::new(NO_TIME, value.into_bound(py)).or_reason(py))
+    }
+
+    fn key_of_joined(&self, joined: Key) -> Option<Key> {
+        Some(joined)
     }
 }
 

@@ -104,7 +104,7 @@ fn name_of_record(Record { assignment, progress, .. }: &Record) -> String {
 pub(crate) fn sort(error: tarn_state::Error) -> Error {
     match error {
         tarn_state::Error::Unavailable(_) => Error::Unavailable(error.to_string()),
-        _ => Error::Fatal(error.to_string()),
+        _ => Error::fatal(error.to_string()),
     }
 }
 

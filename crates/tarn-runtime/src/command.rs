@@ -138,7 +138,7 @@ fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         let job = Job::new(settings, program).map_err(|error| Refusal(format!("{error:#}")))?;
         let record = tokio::time::timeout(CHECK_PATIENCE, job.preview_record()).await;
         let record = match record.context("the control store does not answer")? {
-            Err(tarn_connectors::Error::Fatal(why)) => return Err(Refusal(why).into()),
+            Err(tarn_connectors::Error::Fatal(why)) => return Err(Refusal::from(why).into()),
             record => record?,
         };
         if job.settings.upgrade && record.version > 0 {

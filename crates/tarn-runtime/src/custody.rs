@@ -56,7 +56,7 @@ async fn read_rightful_claim(job: &Job, store: &Checkpoints) -> Result<(u64, Opt
     if claim.is_none_or(|claim| admits(claim, &record)) {
         return Ok((version, claim));
     }
-    Err(Error::Fatal(format!(
+    Err(Error::fatal(format!(
         "another copy of job {:?} has used its --checkpoints since this folder was copied or backed up, and each would \
          delete the other's; use the newest folder. To run a copy, give it a copy of the checkpoints that is as old as \
          itself. If no other copy will ever run again, delete {}",

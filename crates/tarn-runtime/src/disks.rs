@@ -72,7 +72,7 @@ impl Disks {
     }
 
     pub async fn list(&self) -> Result<Vec<Disk>> {
-        let damaged = |error| tarn_connectors::Error::Fatal(format!("the list of workers' disks is damaged: {error}"));
+        let damaged = |error| tarn_connectors::Error::fatal(format!("the list of workers' disks is damaged: {error}"));
         self.0.notices().await?.iter().map(|notice| serde_json::from_slice(notice).map_err(damaged)).collect()
     }
 }

@@ -37,7 +37,7 @@ async fn read_claim_and_record(job: &Job, store: &dyn ClaimStore) -> Result<(Sto
         }
         // A record forgets old leaders once the claim has moved on, which it may have done between the two reads.
         if store.read_claim().await? == stored {
-            return Err(Error::Fatal(moved_on(job)));
+            return Err(Error::fatal(moved_on(job)));
         }
     }
 }
@@ -87,7 +87,7 @@ pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
         crate::custody::check(job, checkpoints).await
     };
     match tokio::time::timeout(VETTING_PATIENCE, is_refused).await {
-        Ok(Err(Error::Fatal(reason))) => Err(Refusal(reason)),
+        Ok(Err(Error::Fatal(halt))) => Err(halt.into()),
         _ => Ok(()),
     }
 }

@@ -20,7 +20,7 @@ impl ChoicesRecord {
 
     pub async fn read(&self) -> tarn_connectors::Result<Choices> {
         let stored = self.0.read().await?;
-        let damaged = |error| Error::Fatal(format!("the record of the job's models is damaged: {error}"));
+        let damaged = |error| Error::fatal(format!("the record of the job's models is damaged: {error}"));
         let all =
             if stored.version == 0 { Vec::new() } else { serde_json::from_slice(&stored.progress).map_err(damaged)? };
         Ok(Choices { revision: stored.version, all })

@@ -94,6 +94,8 @@ pub struct Notice {
     pub http: Option<String>,
     pub pid: u32,
     pub identity: Identity,
+    /// A hash of its plan. Earlier releases do not say.
+    pub fingerprint: Option<u64>,
     /// How often it has been posted, which shows that its coordinator lives.
     pub renewals: u64,
 }

@@ -13,7 +13,7 @@ use crate::{history, stored_record, stores};
 use std::time::Duration;
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Result};
-use tarn_protocol::{Claim, CoordinatorId, Record, Tick, wire};
+use tarn_protocol::{Claim, CoordinatorId, Halt, Record, Tick, wire};
 
 /// A store that is away must not keep a coordinator from starting, or from saying why it is refused.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -36,7 +36,7 @@ impl Recovery {
     /// It may be cut short at any point, and several coordinators may do it at once.
     pub async fn carry_out(&self, job: &Job) -> Result<(), Refusal> {
         job.check_against(&self.record)?;
-        persist("put the job's record back", || self.store(job)).await.map_err(Refusal)
+        persist("put the job's record back", || self.store(job)).await.map_err(Refusal::from)
     }
 
     async fn store(&self, job: &Job) -> Result<()> {
@@ -86,14 +86,14 @@ pub async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
     }))
 }
 
-async fn find_in_time(job: &Job) -> Result<Option<Recovery>, String> {
+async fn find_in_time(job: &Job) -> Result<Option<Recovery>, Halt> {
     let found = tokio::time::timeout(PATIENCE, persist("look for a backup of the job's record", || find(job))).await;
-    found.unwrap_or_else(|_| Err(format!("the stores did not answer within {PATIENCE:?}; try again")))
+    found.unwrap_or_else(|_| Err(format!("the stores did not answer within {PATIENCE:?}; try again").into()))
 }
 
 async fn find(job: &Job) -> Result<Option<Recovery>> {
     let stored = job.read_record().await?;
-    let instance = |id| job.instance(id, Default::default()).map_err(|error| Error::Fatal(format!("{error:#}")));
+    let instance = |id| job.instance(id, Default::default()).map_err(|error| Error::fatal(format!("{error:#}")));
     if stored.progress.started {
         return find_for(&instance(stored.assignment.instance)?, &stored).await;
     }
@@ -126,7 +126,7 @@ async fn has_streams(job: &Job, instance: &Instance) -> Result<bool> {
         },
         None => {
             let log = stores::local_client(&job.settings, job.store_identity(instance.id));
-            log.map_err(|error| Error::Fatal(format!("{error:#}")))?.has_job().await
+            log.map_err(|error| Error::fatal(format!("{error:#}")))?.has_job().await
         }
     }
 }

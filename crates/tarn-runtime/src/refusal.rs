@@ -3,6 +3,7 @@
 use anyhow::Result;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use tarn_protocol::Halt;
 
 /// The exit code of a process that would fail again in the same way, so that restarting it is no use.
 pub const REFUSED_EXIT_CODE: u8 = 78;
@@ -13,6 +14,12 @@ pub const DISMISSED_EXIT_CODE: u8 = 79;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Refusal(pub String);
+
+impl From<Halt> for Refusal {
+    fn from(halt: Halt) -> Refusal {
+        Refusal(halt.message)
+    }
+}
 
 /// Explains a failure on standard error, with its causes and without a stack trace.
 pub fn exit_code(outcome: Result<()>) -> ExitCode {

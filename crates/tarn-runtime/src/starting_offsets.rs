@@ -190,7 +190,7 @@ impl Starting {
     }
 
     fn decode(&self, stored: &Stored) -> Result<Option<Record>> {
-        let damaged = |why| Error::Fatal(format!("the starting offsets of source {:?} are damaged: {why}", self.stage));
+        let damaged = |why| Error::fatal(format!("the starting offsets of source {:?} are damaged: {why}", self.stage));
         (stored.version > 0).then(|| Record::decode(&stored.progress).map_err(damaged)).transpose()
     }
 
@@ -246,7 +246,7 @@ impl Starting {
         let (mut setting, mut offsets) = (&self.setting, self.look_up(input, stream, &self.setting).await?);
         while let Some(lacking) = offsets.iter().position(Option::is_none) {
             let StartingOffsets::Group { fallback: Some(fallback), .. } = setting else {
-                return Err(Error::Fatal(format!(
+                return Err(Error::fatal(format!(
                     "source {:?} is to start at {setting}, which has no offset for partition {lacking} of {stream:?}; \
                      check the group's name, or give a fallback with StartingOffsets::group_or",
                     self.stage

@@ -3,7 +3,7 @@
 //! Checkpoints, ledgers and sinks' positions are all reached through the record. So it alone says which format they are
 //! in, and a build that has another is refused here, or [migrates](crate::migration) the job, before it reads any of them.
 
-use crate::migration::OLDEST_FORMAT;
+use crate::migration::{OLDEST_FORMAT, halts};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -71,7 +71,7 @@ pub(crate) fn decode(stored: &Stored) -> Result<Record> {
         return Err(of_another_format(format));
     }
     let (assignment, progress) = (wire::decode(assignment).map_err(damaged)?, wire::decode(progress).map_err(damaged)?);
-    Ok(Record { version: stored.version, assignment, progress })
+    Ok(Record { version: stored.version, assignment, progress: halts::with_cause(progress) })
 }
 
 /// Whether a later release has taken the job over.
@@ -80,7 +80,7 @@ pub(crate) fn is_of_later_format(stored: &Stored) -> bool {
 }
 
 pub(crate) fn damaged(error: impl std::fmt::Display) -> Error {
-    Error::Fatal(format!("the control store's record is damaged or not Tarn's: {error}"))
+    Error::fatal(format!("the control store's record is damaged or not Tarn's: {error}"))
 }
 
 fn of_another_format(format: u32) -> Error {
@@ -91,7 +91,7 @@ fn of_another_format(format: u32) -> Error {
         OLDEST_FORMAT.. => "have it run with the build that saved it, run `tarn stop`, and then start this build",
         _ => "no release migrates that format, so go on with the build that saved it, or start a job of another name",
     };
-    Error::Fatal(format!(
+    Error::fatal(format!(
         "the job was saved by a release of Tarn with stored format {format}{earlier}, and this build has format {own}. \
          Nothing has been changed: {remedy}"
     ))

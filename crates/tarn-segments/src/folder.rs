@@ -3,7 +3,7 @@
 use crate::disk::{Output, TEMPORARY_EXTENSION};
 use crate::error::{At, Error, Result};
 use crate::list::{FileInfo, List, ListedRun, Marker, Name, Share};
-use crate::remote::{Remote, RemoteRange, Reply};
+use crate::remote::{Backlogged, Remote, RemoteRange, Reply};
 use crate::segment::Segment;
 use crate::view::{Run, Slice, View};
 use bytes::Bytes;
@@ -171,6 +171,11 @@ impl Folder {
         let sieves = self.0.sieves.lock().clone();
         let sieve = sieves.and_then(|sieves| sieves(&share.description));
         sieve.ok_or_else(|| Error::Invalid("a list of segments keeps a share of the keys that is not known".to_owned()))
+    }
+
+    /// See [`Remote::note_backlog`].
+    pub fn note_backlog(&self) -> Option<Backlogged> {
+        self.0.remote.lock().as_ref().map(|remote| remote.note_backlog())
     }
 
     /// Has its [`Remote`] fetch some ranges. `reply` is given answers of the right lengths, or an error.

@@ -63,7 +63,7 @@ pub use list::{FileInfo, Fingerprint, List, Name, Share};
 pub use merge::Merge;
 pub use read::{Bodies, Lacking};
 pub use record::Record;
-pub use remote::{Fetched, Remote, RemoteRange, Reply};
+pub use remote::{Backlogged, Fetched, Remote, RemoteRange, Reply};
 pub use scan::Scan;
 pub use segment::{Incoming, Segment};
 pub use shelf::Shelf;

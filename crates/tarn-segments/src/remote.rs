@@ -13,7 +13,15 @@ pub trait Remote: Send + Sync {
     /// Starts fetching the ranges side by side. Their bytes go to `reply` in the same order, on any thread. `is_awaited` says
     /// that a thread can do nothing until then.
     fn fetch(&self, ranges: Vec<RemoteRange>, is_awaited: bool, reply: Reply);
+
+    /// Says that input is piling up behind its answers, for as long as the result is kept.
+    fn note_backlog(&self) -> Backlogged {
+        Box::new(())
+    }
 }
+
+/// See [`Remote::note_backlog`].
+pub type Backlogged = Box<dyn Send + Sync>;
 
 /// Takes what a [`Remote`] has fetched. It does not block.
 pub type Reply = Box<dyn FnOnce(Result<Vec<Bytes>>) + Send>;

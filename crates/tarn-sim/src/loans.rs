@@ -1,9 +1,9 @@
 //! One [`Borrower`] among made-up lenders, on a virtual clock. Loans touch none of the job's rules, so they are simulated apart.
 
 use fastrand::Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use tarn_protocol::lending::{Action, Borrower, Coverage, OVERLAP_BYTES, Piece};
+use tarn_protocol::lending::{Action, Borrower, Coverage, OVERLAP_BYTES, Piece, StoredFile};
 use tarn_protocol::{Assignment, Epoch, Member, Placement, StandbySlot, TaskId, Time, WorkerId};
 
 const LINK_DELAY: Time = Time::from_millis(1);
@@ -69,6 +69,12 @@ pub struct Loans {
     pub lost_files: BTreeSet<usize>,
     /// How many connections the borrower has tried.
     pub calls: usize,
+    /// The most fetches that each of [several stores](Loans::spread_over) has had under way.
+    pub longest_queues: Vec<usize>,
+    /// Each with its speed, and when its fetches end. With none, the store feeds all lenders at once.
+    stores: Vec<(u64, Vec<Time>)>,
+    /// Whether blocks are read at random.
+    is_restless: bool,
     borrower: Borrower,
     sizes_bytes: Vec<u64>,
     lenders_max: usize,
@@ -92,7 +98,10 @@ impl Loans {
             assignment: Assignment { members, tasks, ..Assignment::default() },
             lost_files: BTreeSet::new(),
             calls: 0,
-            borrower: Borrower::new(WorkerId(0), TaskId(0), sizes_bytes, lenders_max),
+            longest_queues: Vec::new(),
+            stores: Vec::new(),
+            is_restless: true,
+            borrower: borrower_of(sizes_bytes, 1, lenders_max),
             sizes_bytes: sizes_bytes.to_vec(),
             lenders_max,
             loans: BTreeMap::new(),
@@ -100,6 +109,36 @@ impl Loans {
             sent: 0,
             rng: Rng::with_seed(seed),
         }
+    }
+
+    /// The same with the files dealt to stores of these speeds, each of which serves one fetch after another.
+    pub fn spread_over(self, bytes_per_second: &[u64]) -> Loans {
+        Loans {
+            borrower: borrower_of(&self.sizes_bytes, bytes_per_second.len(), self.lenders_max),
+            stores: bytes_per_second.iter().map(|speed| (*speed, Vec::new())).collect(),
+            longest_queues: vec![0; bytes_per_second.len()],
+            ..self
+        }
+    }
+
+    /// A task takes input in order, and reads its rows only from lenders, up to `ahead` at once. Gives the longest that any waited.
+    pub fn serve_task(&mut self, rows_per_second: u32, ahead: usize, time: Time) -> Time {
+        let due = |row: usize| Time::from_secs(1) * row as u32 / rows_per_second;
+        let (mut taken, mut waiting, mut longest) = (0, VecDeque::new(), Time::ZERO);
+        self.is_restless = false;
+        while due(taken) < time {
+            while waiting.len() < ahead && due(taken + waiting.len()) <= self.now {
+                waiting.push_back(self.any_block());
+            }
+            waiting.iter().for_each(|(file, range)| self.borrower.on_wanted(*file, range));
+            self.run_for(POLL_INTERVAL);
+            longest = longest.max(self.now - due(taken));
+            assert!(longest < 100 * time, "a row is never served");
+            while waiting.pop_front_if(|(file, range)| self.is_served(*file, range)).is_some() {
+                taken += 1;
+            }
+        }
+        longest
     }
 
     /// What the borrower believes that lenders have.
@@ -136,7 +175,7 @@ impl Loans {
             for worker in Vec::from_iter(self.loans.keys().copied().filter(|it| self.workers[it.0 as usize].is_dead)) {
                 self.borrower.on_lost(self.now, worker);
             }
-            (0..20).for_each(|_| self.read_a_block());
+            (0..if self.is_restless { 20 } else { 0 }).for_each(|_| self.read_a_block());
             self.poll();
             while let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= end) {
                 let ((at, _), (worker, serial, news)) = entry.remove_entry();
@@ -147,10 +186,15 @@ impl Loans {
         }
     }
 
-    fn read_a_block(&mut self) {
+    fn any_block(&mut self) -> (usize, Range<u64>) {
         let file = self.rng.usize(..self.sizes_bytes.len());
         let start = self.rng.u64(..self.sizes_bytes[file]);
-        let range = start..self.sizes_bytes[file].min(start + self.rng.u64(1..=OVERLAP_BYTES));
+        (file, start..self.sizes_bytes[file].min(start + self.rng.u64(1..=OVERLAP_BYTES)))
+    }
+
+    fn read_a_block(&mut self) {
+        let (file, range) = self.any_block();
+        self.borrower.on_wanted(file, &range);
         for holder in Vec::from_iter(self.borrower.holders(file, &range)) {
             let worker = &self.workers[holder.0 as usize];
             let holds = |it: &Piece| it.file == file && contains(&it.range, &range);
@@ -193,7 +237,7 @@ impl Loans {
             News::Pong => self.borrower.on_answer(self.now, id),
             News::Declined(piece) => self.borrower.on_declined(self.now, id, piece),
             News::Fetched(piece) => {
-                self.borrower.on_fetched(id, piece.number);
+                self.borrower.on_fetched(self.now, id, piece.number);
                 loan.pieces.push(piece);
             }
         }
@@ -235,11 +279,24 @@ impl Loans {
             return self.send(self.now + STORE_DELAY, id, News::Declined(piece.number));
         }
         let time = Time::from_secs_f64(size_bytes as f64 / worker.bytes_per_second as f64);
-        let done_at = worker.link_free_at.max(self.now + STORE_DELAY) + time;
+        let mut done_at = worker.link_free_at.max(self.now + STORE_DELAY) + time;
         (worker.link_free_at, worker.fetched_bytes) = (done_at, worker.fetched_bytes + size_bytes);
+        if let Some(store) = piece.file.checked_rem(self.stores.len()) {
+            let (speed, ends) = &mut self.stores[store];
+            ends.retain(|end| *end > self.now);
+            let end = *ends.last().unwrap_or(&self.now) + Time::from_secs_f64(size_bytes as f64 / *speed as f64);
+            ends.push(end);
+            (done_at, self.longest_queues[store]) = (done_at.max(end), self.longest_queues[store].max(ends.len()));
+        }
         loan.size_bytes += size_bytes;
         self.send(done_at + LINK_DELAY, id, News::Fetched(piece));
     }
+}
+
+fn borrower_of(sizes_bytes: &[u64], stores: usize, lenders_max: usize) -> Borrower {
+    let files = sizes_bytes.iter().zip((0..stores).cycle());
+    let files = Vec::from_iter(files.map(|(&size_bytes, store)| StoredFile { size_bytes, store }));
+    Borrower::new(WorkerId(0), TaskId(0), &files, lenders_max)
 }
 
 fn contains(outer: &Range<u64>, inner: &Range<u64>) -> bool {

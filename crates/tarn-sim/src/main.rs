@@ -66,6 +66,9 @@ struct Flavour {
     /// Gives large tasks thin standbys.
     #[arg(long)]
     thin: bool,
+    /// Has sinks stand in for their predecessors. Otherwise only two in five seeds from 2000000000 on do.
+    #[arg(long)]
+    stand_ins: bool,
 }
 
 #[derive(Args)]
@@ -95,7 +98,7 @@ fn main() -> ExitCode {
         Command::Trace {
             seed,
             without,
-            flavour: Flavour { event_time, calling, operated, drilled, local, zoned, thin },
+            flavour: Flavour { event_time, calling, operated, drilled, local, zoned, thin, stand_ins },
             verbose,
         } => {
             let failure = Trial {
@@ -107,6 +110,7 @@ fn main() -> ExitCode {
                 local,
                 zoned,
                 thin,
+                stand_ins,
                 verbosity: verbose.saturating_add(1),
             }
             .run(seed)
@@ -126,9 +130,12 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds, Flavour { event_time, calling, operated, drilled, local, zoned, thin }: Flavour) -> bool {
-    let summary =
-        Trial { event_time, calling, operated, drilled, local, zoned, thin, ..Trial::default() }.run_all(seeds.range());
+fn run(
+    seeds: &Seeds,
+    Flavour { event_time, calling, operated, drilled, local, zoned, thin, stand_ins }: Flavour,
+) -> bool {
+    let summary = Trial { event_time, calling, operated, drilled, local, zoned, thin, stand_ins, ..Trial::default() }
+        .run_all(seeds.range());
     for moment in Moment::all().chain(Operation::all().filter(|_| operated)) {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
@@ -140,6 +147,7 @@ fn run(seeds: &Seeds, Flavour { event_time, calling, operated, drilled, local, z
         (local, " --local"),
         (zoned, " --zoned"),
         (thin, " --thin"),
+        (stand_ins, " --stand-ins"),
     ];
     show(&summary.failures, &flags.map(|(is_set, flag)| if is_set { flag } else { "" }).concat());
     println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);

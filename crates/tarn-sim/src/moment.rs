@@ -71,6 +71,10 @@ pub enum Moment {
     FenceForgotten,
     /// A batch was refused for its tripwire.
     BatchTripped,
+    /// A sink went on in its predecessor's epoch.
+    StoodIn,
+    /// A partition refused a batch for its sequence number, since another writer of that epoch had been quicker.
+    SequenceTaken,
     /// An open met a later one's fence.
     OpenOvertaken,
     /// An open found one partition further on than another.

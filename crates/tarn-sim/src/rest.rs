@@ -20,7 +20,7 @@ impl Sim {
     /// Ends every fault, and restarts every process that is dead.
     pub fn heal(&mut self) {
         self.world.trace(1, format_args!("everything heals"));
-        self.world.weather = Weather::default();
+        (self.world.weather, self.world.output.has_healed) = (Weather::default(), true);
         self.world.lift(None);
         for node in self.nodes() {
             self.resume(node);

@@ -59,6 +59,9 @@ pub struct Setup {
     pub makes_calls: bool,
     /// Whether workers can tell that packets are lost, which they cannot behind a proxy. If so, a seed draws such faults too.
     pub sees_losses: bool,
+    /// How often, in a thousand, a sink that opens finds its transaction coordinator slow, and tries to stand in for its
+    /// predecessor. If it ever does, batches also stall inside the store, past the check of their wires.
+    pub stand_in_permille: u32,
     /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
     pub roles_apart: bool,
     /// What work takes of each worker's one core. Without this it takes no time.
@@ -150,6 +153,7 @@ impl Setup {
             event_time: false,
             makes_calls: false,
             sees_losses: true,
+            stand_in_permille: 0,
             roles_apart: true,
             processor: None,
         }
@@ -190,6 +194,7 @@ impl Setup {
             event_time: false,
             makes_calls: false,
             sees_losses: false,
+            stand_in_permille: 0,
             roles_apart: false,
             processor: None,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),

@@ -184,7 +184,7 @@ impl Sim {
             }
         }
         if let Some(reason) = self.record().progress.halt.as_ref().filter(|_| !self.may_halt) {
-            self.world.fail(FailureKind::Halted.because(reason));
+            self.world.fail(FailureKind::Halted.because(&reason.message));
         }
         true
     }

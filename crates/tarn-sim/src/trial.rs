@@ -2,7 +2,7 @@
 
 use crate::drill::{Drill, is_drilled};
 use crate::nemesis::{Nemesis, Regime};
-use crate::{Failure, FailureKind, Moment, Setup, Sim};
+use crate::{Failure, FailureKind, Fencing, Moment, Setup, Sim};
 use fastrand::Rng;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// From this seed on, every odd one runs under local finality, and two in three may lose packets. Tests and the journal name earlier ones for their runs.
 const FIRST_MIXED_SEED: u64 = 1_000_000_000;
+/// From here on, two seeds in five have stand-ins too.
+const FIRST_STAND_IN_SEED: u64 = 2_000_000_000;
+const STAND_IN_PERMILLE: u32 = 800;
 
 /// Whether only local finality has this safeguard.
 pub fn is_local(safeguard: Safeguard) -> bool {
@@ -43,6 +46,8 @@ pub struct Trial {
     pub zoned: bool,
     /// Whether some standbys are thin. They are anyway if the safeguard of that is taken away.
     pub thin: bool,
+    /// Whether sinks stand in for their predecessors. They do anyway if the seed draws that, or if a safeguard of it is taken away.
+    pub stand_ins: bool,
     /// How much to print; see [`Sim::trace`].
     pub verbosity: u8,
 }
@@ -85,6 +90,11 @@ impl Trial {
         setup.sees_losses = seed >= FIRST_MIXED_SEED && !seed.is_multiple_of(3);
         if self.thin || self.without == Some(Safeguard::SpareThin) {
             setup.draw_thin(&mut rng);
+        }
+        if self.stand_ins || self.without == Some(Safeguard::StandInKeepsFloors) {
+            (setup.fencing, setup.stand_in_permille) = (Fencing::EachPartition, STAND_IN_PERMILLE);
+        } else if seed >= FIRST_STAND_IN_SEED && seed % 5 < 2 {
+            setup.stand_in_permille = STAND_IN_PERMILLE;
         }
         if self.zoned {
             setup.draw_zones(&mut rng);

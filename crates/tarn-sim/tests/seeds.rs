@@ -7,13 +7,14 @@ use tarn_sim::{Moment, Operation, Setup, Sim, Trial, is_drilled, is_for_calls, i
 const ONLY_IF_LOCAL: [TraceEvent; 3] =
     [TraceEvent::SealEstablished, TraceEvent::DroppedOrphans, TraceEvent::VoidedIncarnation];
 const ONLY_IF_THIN: [Moment; 2] = [Moment::FollowedThinly, Moment::FilledThin];
+const ONLY_IF_STANDING_IN: [Moment; 2] = [Moment::StoodIn, Moment::SequenceTaken];
 
 #[test]
 fn seeds_keep_every_promise_and_reach_every_rare_path() {
     let summary = Trial::default().run_all(0..5000);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED`");
     let unreached: Vec<Moment> = Moment::all().filter(|moment| !summary.counts.contains_key(moment)).collect();
-    assert_eq!(unreached, [&ONLY_IF_LOCAL.map(Moment::from)[..], &ONLY_IF_THIN].concat());
+    assert_eq!(unreached, [&ONLY_IF_LOCAL.map(Moment::from)[..], &ONLY_IF_STANDING_IN, &ONLY_IF_THIN].concat());
 }
 
 #[test]
@@ -51,6 +52,16 @@ fn so_they_do_with_thin_standbys() {
         let summary = trial.run_all(0..200);
         assert_eq!(summary.failures.first_key_value(), None, "replay it as {trial:?}");
         assert!(ONLY_IF_THIN.iter().all(|moment| summary.counts.contains_key(moment)));
+    }
+}
+
+#[test]
+fn so_they_do_while_sinks_stand_in_for_their_predecessors() {
+    for (local, operated, calling) in [(false, false, true), (true, false, false), (true, true, true)] {
+        let trial = Trial { stand_ins: true, local, operated, calling, ..Trial::default() };
+        let summary = trial.run_all(0..200);
+        assert_eq!(summary.failures.first_key_value(), None, "replay it as {trial:?}");
+        assert!(ONLY_IF_STANDING_IN.iter().all(|moment| summary.counts.contains_key(moment)));
     }
 }
 
@@ -107,6 +118,12 @@ fn restores_keep_to_their_limits_and_their_deadline() {
     }
 }
 
+/// The simulator once took an evicted thin standby for its task's primary, which had got its role in the same epoch.
+#[test]
+fn a_checkpoint_may_be_pruned_that_only_an_evicted_standby_counts_on() {
+    assert_eq!(Trial { local: true, thin: true, ..Trial::default() }.run(2_100_032_105).failure, None);
+}
+
 #[test]
 fn a_seed_repeats_its_run_exactly() {
     for seed in 0..50 {
@@ -132,6 +149,7 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
             drilled: is_drilled(safeguard),
             local: is_local(safeguard),
             thin: safeguard == Safeguard::SpareThin,
+            stand_ins: safeguard == Safeguard::StandInKeepsFloors,
             ..Trial::default()
         };
         assert_eq!(kept.run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
@@ -169,4 +187,13 @@ fn a_standby_that_reuses_old_files_keeps_its_seat() {
     for seed in [409_740, 448_860, 524_741] {
         assert_eq!(Trial::default().run(seed).failure, None, "seed {seed}");
     }
+}
+
+/// The ledger forgets a seal between two restores of one task, and the steps that it had overruled come back.
+#[test]
+fn a_task_that_is_restored_again_replays_no_other_history_than_its_consumers_have() {
+    let seed = 2_100_036_176;
+    let summary = Trial { local: true, zoned: true, ..Trial::default() }.run_all(seed..seed + 1);
+    assert_eq!(summary.failures.first_key_value(), None);
+    assert!(summary.counts.contains_key(&TraceEvent::RestoreAbandoned.into()));
 }

@@ -58,7 +58,7 @@ mod sweep;
 mod threads;
 mod transfer;
 
-pub use cache::{Row, prefetch_ahead, same_bytes};
+pub use cache::{Row, prefetch_ahead, prefetch_value, same_bytes};
 pub use changes::changed_keys;
 pub use checkpoints::{
     Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredPart, check_address, holds_password,

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 use tarn_connectors::transport::HandedOver;
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{CoordinatorId, Role, WorkerId};
+use tarn_protocol::{CoordinatorId, Halt, Role, WorkerId};
 use tarn_state::State;
 
 /// Far more than there can be errands, each of which posts one note and ends.
@@ -39,7 +39,7 @@ pub(crate) enum Note {
     Visit(super::replica::errands::Visit),
     Done(Event),
     /// This primary cannot go on, and no other could.
-    Halt(Role, String),
+    Halt(Role, Halt),
     /// The next version needs its folder.
     Dismissed,
     /// Its roles are to go to other workers.

@@ -62,7 +62,7 @@ impl Library {
             return Ok(());
         }
         let record = ChoicesRecord::of(job);
-        let choices = persist("read which models have been set", || record.read()).await.map_err(Refusal)?;
+        let choices = persist("read which models have been set", || record.read()).await.map_err(Refusal::from)?;
         for model in &self.models {
             let own = model.clone();
             aside(move || own.own().map_err(|why| anyhow!(why))).await.map_err(|why| Refusal(why.to_string()))?;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tarn_connectors::ClaimStore;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
-use tarn_protocol::{Finality, Record, Role, Tick};
+use tarn_protocol::{Finality, Halt, Record, Role, Tick};
 use tarn_runtime::history;
 use tarn_runtime::job::Instance;
 use tarn_runtime::net::InputHold;
@@ -24,7 +24,7 @@ pub(super) async fn read_record(
     instance: &Instance,
     primary: Role,
     claim: Option<&dyn ClaimStore>,
-) -> Result<Record, String> {
+) -> Result<Record, Halt> {
     let job = &process.job;
     let read = async {
         match claim {
@@ -35,7 +35,9 @@ pub(super) async fn read_record(
     let record = process.doubts.during(Store::Control, read).await?;
     // An emptied store would otherwise look like one that has no news.
     if record.assignment.instance != instance.id || record.assignment.epoch < primary.since {
-        return Err("the control store has lost this job's record; restore it, or start the job afresh".to_owned());
+        return Err("the control store has lost this job's record; restore it, or start the job afresh"
+            .to_owned()
+            .into());
     }
     Ok(record)
 }

@@ -3,6 +3,7 @@
 //! It is in this process's memory, since the real server of the other cases serves only a few hundred reads a second.
 
 mod objects;
+mod servers;
 
 use super::options::EngineOptions;
 use anyhow::Result;
@@ -17,6 +18,7 @@ use hyper_util::rt::TokioIo;
 use objects::Objects;
 use parking_lot::Mutex;
 use rand_distr::{Distribution, LogNormal};
+use servers::Servers;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::fs;
@@ -40,6 +42,10 @@ const TURNS_PER_SECOND: u64 = 1000;
 const TURN_BYTES_MIN: u64 = 4 << 10;
 /// A link makes up for timers that were this late.
 const CATCHING_UP_MAX: Duration = Duration::from_millis(5);
+/// One machine has room for about ten lenders, where a large job has 64. So beside small servers, each has the links of six.
+/// Its requests are known by their length.
+const LINKS_PER_LENDER: u64 = 6;
+const LENT_PIECE_BYTES: u64 = (4 << 20) + (64 << 10);
 
 /// It serves until it is dropped.
 pub struct FarBucket {
@@ -49,7 +55,9 @@ pub struct FarBucket {
 }
 
 struct Shared {
-    objects: Mutex<Objects>,
+    /// By the buckets' names.
+    objects: Mutex<HashMap<String, Objects>>,
+    servers: Servers,
     /// When each process's link will have carried all that it has been given.
     links: Mutex<HashMap<Vec<u8>, Link>>,
     bytes_per_second: AtomicU64,
@@ -59,11 +67,11 @@ struct Shared {
 type Link = Arc<Mutex<Instant>>;
 
 impl FarBucket {
-    /// Starts one whose links have no limit yet, and has the engine keep its checkpoints there.
-    pub fn start(engine: &mut EngineOptions) -> Result<FarBucket> {
+    /// Starts one whose links have no limit yet, and has the engine keep its checkpoints there, in so many stores.
+    pub fn start(engine: &mut EngineOptions, stores: usize) -> Result<FarBucket> {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let (objects, links, reads) = Default::default();
-        let shared = Arc::new(Shared { objects, links, bytes_per_second: u64::MAX.into(), reads });
+        let (objects, servers, links, reads) = Default::default();
+        let shared = Arc::new(Shared { objects, servers, links, bytes_per_second: u64::MAX.into(), reads });
         let listener = runtime.block_on(async {
             let socket = TcpSocket::new_v4()?;
             socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
@@ -73,7 +81,8 @@ impl FarBucket {
         engine
             .variables
             .extend(any.into_iter().chain([("AWS_ENDPOINT", format!("http://{}", listener.local_addr()?))]));
-        engine.extra_flags.push("--checkpoints=s3://far/checkpoints".to_owned());
+        let urls = Vec::from_iter((0..stores).map(|store| format!("s3://{}/checkpoints", name_of(store))));
+        engine.extra_flags.push(format!("--checkpoints={}", urls.join(",")));
 
         // All processes have the same variables, so each is started by a script that gives it a name of its own.
         let scripts = TempDir::new()?;
@@ -90,10 +99,19 @@ impl FarBucket {
         self.shared.bytes_per_second.store(bytes_per_second.unwrap_or(u64::MAX), Relaxed);
     }
 
+    /// From now on, each store is a small server of its own, with these speeds.
+    pub fn limit_stores(&self, bytes_per_second: impl Iterator<Item = u64>, least_read_bytes: u64) {
+        self.shared.servers.limit((0..).map(name_of).zip(bytes_per_second), least_read_bytes);
+    }
+
     /// How many `GET`s it has had.
     pub fn reads(&self) -> u64 {
         self.shared.reads.load(Relaxed)
     }
+}
+
+fn name_of(store: usize) -> String {
+    format!("far-{store}")
 }
 
 async fn accept(listener: TcpListener, shared: Arc<Shared>) {
@@ -108,22 +126,31 @@ async fn accept(listener: TcpListener, shared: Arc<Shared>) {
 async fn serve(shared: Arc<Shared>, request: Request<Incoming>) -> hyper::Result<Response<Paced>> {
     let (head, body) = request.into_parts();
     let body = body.collect().await?.to_bytes();
-    if head.method == Method::GET || head.method == Method::HEAD {
-        shared.reads.fetch_add(u64::from(head.method == Method::GET), Relaxed);
+    let bucket = head.uri.path().split('/').nth(1).unwrap_or_default();
+    shared.reads.fetch_add(u64::from(head.method == Method::GET), Relaxed);
+    let server = shared.servers.of(bucket);
+    if server.is_none() && (head.method == Method::GET || head.method == Method::HEAD) {
         let delays = LogNormal::new(MEDIAN_DELAY_SECONDS.ln(), DELAY_SPREAD).expect("the spread is positive");
         let delay = delays.sample(&mut rand::rng());
         sleep(Duration::from_secs_f64(delay)).await;
     }
     let process = head.headers.get(USER_AGENT).map_or(Vec::new(), |name| name.as_bytes().to_vec());
     let link = shared.links.lock().entry(process).or_insert_with(|| Mutex::new(Instant::now()).into()).clone();
-    let response = shared.objects.lock().answer(&head, body);
-    Ok(response.map(|left| Paced { left, link, shared, turn: None }))
+    let response = shared.objects.lock().entry(bucket.to_owned()).or_default().answer(&head, body);
+    let size_bytes = response.body().len() as u64;
+    let links = if server.is_some() && size_bytes == LENT_PIECE_BYTES { LINKS_PER_LENDER } else { 1 };
+    if let Some(server) = server.filter(|_| head.method == Method::GET) {
+        server.read(size_bytes).await;
+    }
+    Ok(response.map(|left| Paced { left, link, links, shared, turn: None }))
 }
 
 /// An answer's body on its way over a link.
 struct Paced {
     left: Bytes,
     link: Link,
+    /// How many links that one stands for.
+    links: u64,
     shared: Arc<Shared>,
     /// When the next so many bytes will have arrived.
     turn: Option<(Pin<Box<Sleep>>, usize)>,
@@ -134,12 +161,12 @@ impl Body for Paced {
     type Error = Infallible;
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let Paced { left, link, shared, turn } = self.get_mut();
+        let Paced { left, link, links, shared, turn } = self.get_mut();
         if left.is_empty() {
             return Poll::Ready(None);
         }
         let (arrival, size_bytes) = turn.get_or_insert_with(|| {
-            let (rate, mut free_at) = (shared.bytes_per_second.load(Relaxed), link.lock());
+            let (rate, mut free_at) = (shared.bytes_per_second.load(Relaxed).saturating_mul(*links), link.lock());
             let size_bytes = (rate / TURNS_PER_SECOND).max(TURN_BYTES_MIN).min(left.len() as u64);
             let start = (*free_at).max(Instant::now() - CATCHING_UP_MAX);
             *free_at = start + Duration::from_secs_f64(size_bytes as f64 / rate as f64);

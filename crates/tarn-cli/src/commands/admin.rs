@@ -103,9 +103,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Upgrade { parallelism, dir, downgrade, target, revert, sql, job } => {
             let mut job = sql.or(job);
             Shell::find_program(&mut job)?;
-            let shell = Shell::of_this_process()?;
-            old_launcher::translate(&target, &shell, &mut job).await?;
-            let shell = Some(shell);
+            ensure!(job.is_empty() || !old_launcher::is_running(&target).await?, old_launcher::REMEDY);
+            let shell = Some(Shell::of_this_process()?);
             let place = |order: Order| Ok(format!("/admin/launch/{}", order.place(&dir)?));
             let trial = revert.revert_if.map(|_| uuid::Uuid::new_v4().as_u64_pair().1);
             see_through(&target, place(Order { job, shell, parallelism, downgrade, trial, reverts: None })?).await?;

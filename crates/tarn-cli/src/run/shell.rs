@@ -6,10 +6,10 @@
 use super::job::locate;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{self, Path, PathBuf};
-use std::{env, fs};
 
 /// The variables by which programs and Python's modules are found. Others may be secrets, which an order must not hold.
 const SEARCH_PATHS: [&str; 2] = ["PATH", "PYTHONPATH"];
@@ -46,19 +46,6 @@ impl Shell {
 
     pub(super) fn search_paths(&self) -> Vec<(String, OsString)> {
         self.search_paths.clone()
-    }
-
-    /// Translates `arguments` for a job that will have the folder and the variables of the process `pid`.
-    pub fn translate_for(&self, pid: u32, arguments: &mut [OsString]) -> Result<()> {
-        let (home, variables) = (fs::read_link(format!("/proc/{pid}/cwd"))?, fs::read(format!("/proc/{pid}/environ"))?);
-        let theirs = variables.split(|it| *it == 0).find_map(|it| it.strip_prefix(b"PYTHONPATH=")).unwrap_or_default();
-        let theirs = Vec::from_iter(env::split_paths(OsStr::from_bytes(theirs)).map(|it| home.join(it)));
-        let own = self.search_paths.iter().find(|(name, folders)| name == "PYTHONPATH" && !folders.is_empty());
-        ensure!(
-            own.is_none_or(|(_, folders)| env::split_paths(folders).all(|it| theirs.contains(&it))),
-            "the job runs on, because the new version would not get this command's PYTHONPATH"
-        );
-        arguments.iter_mut().try_for_each(|argument| self.translate(argument, &home).map(|it| *argument = it))
     }
 
     /// Has an argument that was typed there name the same file in the job's folder, `home`. One that only may be a path

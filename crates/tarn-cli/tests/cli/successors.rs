@@ -138,6 +138,68 @@ fn the_first_version_does_not_take_a_crashed_job_back_unasked() {
     cluster.launcher.assert_tallied(700);
 }
 
+/// Has an upgrade to another parallelism stand still while it reshapes, and then kills its coordinator. Gives its workers.
+fn interrupt_a_rescale(cluster: &Cluster) -> [ByHand; 2] {
+    let mut old = cluster.start_all(&example("tally"), "", "");
+    cluster.pass(500..600);
+    let _leader = cluster.start_waiting("leader", &format!("coordinator --parallelism 3 {}", cluster.http()));
+    let two = cluster.start_waiting("two", "worker --parallelism 3");
+    let _upgrade = cluster.begin_upgrade();
+    wait_for_text(&cluster.log("upgrade"), "1 of 2 are ready");
+    signal(two.0.id(), Signal::STOP);
+    let one = cluster.start_waiting("one", "worker --parallelism 3");
+    old.iter_mut().for_each(|process| _ = process.await_exit());
+    eventually("it reshapes", || {
+        outcome(&mut cluster.tarn("status"), "").ok().filter(|it| it.starts_with("reshaping"))
+    });
+    [one, two]
+}
+
+#[test]
+fn a_restarted_coordinator_of_the_old_parallelism_does_not_undo_an_upgrade() {
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let workers = interrupt_a_rescale(&cluster);
+    cluster.assert_refuses(&binary, "leader", "coordinator", "an upgrade has replaced this version");
+    let _leader = cluster.start(&binary, "leader", "coordinator --upgrade --parallelism 3");
+    signal(workers[1].0.id(), Signal::CONT);
+    cluster.pass(600..700);
+    cluster.launcher.assert_tallied(700);
+}
+
+#[test]
+fn unless_it_is_meant_to() {
+    let cluster = Cluster::new();
+    drop(interrupt_a_rescale(&cluster));
+    let _old = cluster.start_all(&example("tally"), "", "--downgrade");
+    cluster.pass(600..700);
+    cluster.launcher.assert_tallied(700);
+}
+
+#[test]
+fn the_next_version_waits_for_a_first_one_that_is_still_starting() {
+    let (cluster, binary) = (Cluster::without_a_job(), example("tally"));
+    let [leader, one, two] = ["leader", "one", "two"];
+    let _old_leader = cluster.start(&binary, leader, &format!("coordinator {}", cluster.http()));
+    wait_for_text(&cluster.log(leader), "is listening at");
+    let worker = |name| cluster.start(&binary, name, "worker --upgrade --parallelism 3");
+    let new_workers = [one, two].map(worker);
+    [one, two].into_iter().for_each(|name| wait_for_text(&cluster.log(name), "another version of the job is starting"));
+    let new_leader =
+        cluster.start(&binary, leader, &format!("coordinator --upgrade --parallelism 3 {}", cluster.http()));
+    wait_for_text(&cluster.log(leader), "another version of the job is starting");
+    let _old_workers = [one, two].map(|name| cluster.start(&binary, name, "worker"));
+    eventually("it runs", || outcome(&mut cluster.tarn("status"), "").ok().filter(|it| it.starts_with("running")));
+    assert!(outcome(&mut cluster.tarn("upgrade"), "").unwrap().contains("the new version is running"));
+    assert!(new_workers.into_iter().chain([new_leader]).all(|mut it| it.0.try_wait().unwrap().is_none()));
+}
+
+#[test]
+fn a_first_version_may_have_the_flag_of_an_upgrade() {
+    let cluster = Cluster::without_a_job();
+    let _first = cluster.start_all(&example("tally"), "", "--upgrade");
+    eventually("it runs", || outcome(&mut cluster.tarn("status"), "").ok().filter(|it| it.starts_with("running")));
+}
+
 #[test]
 fn the_code_that_last_ran_comes_back_after_two_failed_upgrades() {
     let (cluster, binary) = (Cluster::new(), example("tally"));

@@ -302,10 +302,23 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new() -> Cluster {
-        let (dir, folders) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let dir = TempDir::new().unwrap();
         let launcher = having_tallied(&dir, 500);
-        let variables = fs::read_to_string(format!("/proc/{}/environ", launcher.pids()[2])).unwrap();
         outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
+        Cluster::beside(launcher, dir)
+    }
+
+    /// One whose job has never been started, since the launcher's is another.
+    pub fn without_a_job() -> Cluster {
+        let dir = TempDir::new().unwrap();
+        let launcher = Launcher::start_as(&dir, &mut tarn_run_job(dir.path(), "", &example("scaled"), ""));
+        launcher.await_state("running");
+        Cluster::beside(launcher, dir)
+    }
+
+    fn beside(launcher: Launcher, dir: TempDir) -> Cluster {
+        let folders = TempDir::new().unwrap();
+        let variables = fs::read_to_string(format!("/proc/{}/environ", launcher.pids()[2])).unwrap();
         let paused = Paused(launcher.pids());
         paused.0.into_iter().for_each(|pid| signal(pid, Signal::STOP));
         let (_reservation, port) = launcher::reserve_port();
@@ -327,8 +340,13 @@ impl Cluster {
 
     pub fn start_all(&self, binary: &Path, arguments: &str, flags: &str) -> [ByHand; 3] {
         let worker = |name| self.start(binary, name, &format!("{arguments} worker {flags}"));
-        let leader = self.start(binary, "leader", &format!("{arguments} coordinator --http {} {flags}", self.port));
+        let leader = self.start(binary, "leader", &format!("{arguments} coordinator {} {flags}", self.http()));
         [leader, worker("one"), worker("two")]
+    }
+
+    /// The flag with which a coordinator answers [`Cluster::tarn`].
+    pub fn http(&self) -> String {
+        format!("--http {}", self.port)
     }
 
     pub fn assert_refuses(&self, binary: &Path, name: &str, words: &str, why: &str) {

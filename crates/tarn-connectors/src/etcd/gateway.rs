@@ -307,7 +307,7 @@ impl Gateway {
             return Failure { error, is_answer: true, may_have_run: false, needs_token: true };
         }
         let error = match code {
-            INVALID_ARGUMENT | PERMISSION_DENIED => Error::Fatal(format!("{text}{REFUSAL_END}")),
+            INVALID_ARGUMENT | PERMISSION_DENIED => Error::fatal(format!("{text}{REFUSAL_END}")),
             RESOURCE_EXHAUSTED => Error::Unavailable(format!("{text}; see docs/etcd.md")),
             _ => Error::Unavailable(text),
         };
@@ -336,7 +336,7 @@ fn http_client(
         let both = [read(certificate)?, read(key)?].join(&b'\n');
         http = http.identity(Identity::from_pem(&both).map_err(|why| unusable(key, why))?);
     }
-    http.build().map_err(|why| Error::Fatal(format!("cannot set up TLS for etcd: {}", causes(why))))
+    http.build().map_err(|why| Error::fatal(format!("cannot set up TLS for etcd: {}", causes(why))))
 }
 
 fn member_url(endpoint: &str, scheme: &str) -> Result<Url> {
@@ -346,7 +346,7 @@ fn member_url(endpoint: &str, scheme: &str) -> Result<Url> {
     let url =
         Url::parse(&if endpoint.contains("://") { endpoint.to_owned() } else { format!("{scheme}://{endpoint}") });
     url.ok().filter(|url| matches!(url.scheme(), "http" | "https") && url.path() == "/").ok_or_else(|| {
-        Error::Fatal(format!("the etcd endpoint {endpoint:?} is not HOST:PORT or a URL, such as http://localhost:2379"))
+        Error::fatal(format!("the etcd endpoint {endpoint:?} is not HOST:PORT or a URL, such as http://localhost:2379"))
     })
 }
 
@@ -355,7 +355,7 @@ fn read(path: &Path) -> Result<Vec<u8>> {
 }
 
 fn unusable(path: &Path, why: impl std::fmt::Display) -> Error {
-    Error::Fatal(format!("cannot use {} for TLS with etcd: {why}; it must be an unencrypted PEM file", path.display()))
+    Error::fatal(format!("cannot use {} for TLS with etcd: {why}; it must be an unencrypted PEM file", path.display()))
 }
 
 /// The error with all that led to it, as its own text says next to nothing.

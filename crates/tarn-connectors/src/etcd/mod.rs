@@ -47,7 +47,7 @@ impl Etcd {
     /// `endpoints` are `HOST:PORT` or URLs, with commas between. It connects only when it is first used.
     pub fn new(endpoints: &str, access: Access, job: &str) -> Result<Etcd> {
         if job.is_empty() || job.contains('/') {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "the job's name {job:?} cannot be a folder in etcd; leave out any slash"
             )));
         }

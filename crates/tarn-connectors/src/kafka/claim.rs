@@ -33,7 +33,7 @@ impl Kafka {
         let pins = self.pins.all().await?;
         for name in self.own_topics(self.job.instance).into_iter().chain([self.claims_name(self.job.instance)]) {
             let pin = pins.get(&(self.job.instance, name)).ok_or_else(|| {
-                Error::Fatal(format!(
+                Error::fatal(format!(
                     "the control store knows job {:?} as instance {:016x}, but {} has no record of it, so nothing \
                      tells what it has committed; check that these are the right brokers",
                     self.job.name,
@@ -115,7 +115,7 @@ impl Kafka {
                 own(&output.name).filter(|pin| pin.id == output.id).zip(own(&self.claims_name(self.job.instance)));
             let is_ours = ours.is_some_and(|(a, b)| a.offset.max(b.offset) < output.offset.max(claims.offset));
             if !is_ours && self.exists(output).await? && self.exists(claims).await? {
-                return Err(Error::Fatal(format!(
+                return Err(Error::fatal(format!(
                     "another run of job {:?} has topic {:?}, and this control store knows nothing of it, so starting \
                      now would write everything twice; use that run's control store or folder, or to start afresh on \
                      purpose, end that run and delete topic {:?}, or give the job another name",

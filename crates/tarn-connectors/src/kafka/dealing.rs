@@ -45,6 +45,6 @@ impl Dealer {
     }
 
     fn malformed(&self) -> Error {
-        Error::Fatal(format!("task {} made a malformed frame of output", self.task))
+        Error::fatal(format!("task {} made a malformed frame of output", self.task))
     }
 }

@@ -81,7 +81,7 @@ impl Input for Kafka {
                 for (partition, offset) in partitions.iter().zip(&offsets) {
                     let end = self.client.end_offset(partition).await?;
                     if let Some(offset) = offset.filter(|offset| *offset > end) {
-                        return Err(Error::Fatal(format!(
+                        return Err(Error::fatal(format!(
                             "group {group:?} is at offset {offset} of {partition}, which ends at {end}; its offsets \
                              are those of another topic, so reset them or start the source elsewhere"
                         )));

@@ -101,7 +101,7 @@ impl Kafka {
     pub fn new(options: Options, job: JobIdentity) -> Result<Kafka> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
         if job.name.len() > JOB_NAME_BYTES_MAX || !job.name.bytes().all(allowed) {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "the job's name {:?} cannot be part of a Kafka topic's; \
                  use at most {JOB_NAME_BYTES_MAX} letters, digits, dots, underscores and hyphens",
                 job.name

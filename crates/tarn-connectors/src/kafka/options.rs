@@ -112,7 +112,7 @@ fn broker_address(address: &str) -> Result<String> {
         Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
             Ok(address.trim().to_owned())
         }
-        _ => Err(Error::Fatal(format!("the Kafka broker {address:?} is not HOST:PORT, such as localhost:9092"))),
+        _ => Err(Error::fatal(format!("the Kafka broker {address:?} is not HOST:PORT, such as localhost:9092"))),
     }
 }
 
@@ -126,12 +126,12 @@ impl<'a> Given<'a> {
             if !KNOWN.contains(name) {
                 let is_name = name.contains('.') && name.bytes().all(|it| it.is_ascii_lowercase() || it == b'.');
                 let which = if is_name { format!("kafka-option {name:?}") } else { "a kafka-option's name".into() };
-                return Err(Error::Fatal(format!("{which} is unknown; there are {}", KNOWN.join(", "))));
+                return Err(Error::fatal(format!("{which} is unknown; there are {}", KNOWN.join(", "))));
             }
             // A path, a user or an id is named in errors and logs, and would take the rest along.
             let swallowed = KNOWN.iter().find(|other| other.contains('.') && value.contains(&format!("{other}=")));
             if let Some(other) = swallowed.filter(|_| *name != "sasl.oauthbearer.token.command") {
-                return Err(Error::Fatal(format!(
+                return Err(Error::fatal(format!(
                     "kafka-option {name} has {other} in its value; repeat the flag, or put one option on each line"
                 )));
             }
@@ -144,12 +144,12 @@ impl<'a> Given<'a> {
     }
 
     fn require(&self, name: &str, because: &str) -> Result<&'a str> {
-        self.get(name).ok_or_else(|| Error::Fatal(format!("kafka-option {name} is missing; {because} needs it")))
+        self.get(name).ok_or_else(|| Error::fatal(format!("kafka-option {name} is missing; {because} needs it")))
     }
 
     /// It does not quote the value, which may be a password in the wrong place.
     fn invalid(&self, name: &str, expected: &str) -> Error {
-        Error::Fatal(format!("kafka-option {name} must be {expected}"))
+        Error::fatal(format!("kafka-option {name} must be {expected}"))
     }
 
     fn number<N: TryFrom<i32>>(&self, name: &str, least: i32) -> Result<Option<N>> {
@@ -160,7 +160,7 @@ impl<'a> Given<'a> {
 
     fn refuse_unless(&self, in_use: bool, prefix: &str, protocols: &str) -> Result<()> {
         match self.0.keys().find(|name| !in_use && name.starts_with(prefix)) {
-            Some(name) => Err(Error::Fatal(format!("kafka-option {name} needs security.protocol to be {protocols}"))),
+            Some(name) => Err(Error::fatal(format!("kafka-option {name} needs security.protocol to be {protocols}"))),
             None => Ok(()),
         }
     }
@@ -222,7 +222,7 @@ impl<'a> Given<'a> {
 
     fn credentials(&self) -> Result<Credentials> {
         if let Some(name) = self.0.keys().find(|name| name.starts_with("sasl.oauthbearer.")) {
-            return Err(Error::Fatal(format!("kafka-option {name} needs sasl.mechanism to be OAUTHBEARER")));
+            return Err(Error::fatal(format!("kafka-option {name} needs sasl.mechanism to be OAUTHBEARER")));
         }
         let mechanism = Mechanism::named(self.require("sasl.mechanism", "SASL")?)
             .ok_or_else(|| self.invalid("sasl.mechanism", "PLAIN, SCRAM-SHA-256, SCRAM-SHA-512 or OAUTHBEARER"))?;

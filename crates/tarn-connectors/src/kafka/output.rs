@@ -10,7 +10,7 @@ use super::pins::Pin;
 use super::positions::Positions;
 use super::receipts::{PATROL_BATCHES_MAX, PATROL_INTERVAL, Receipt, Receipts};
 use super::tally::Transaction;
-use crate::{Error, Output, Position, Result, Writer, Written};
+use crate::{Error, Opener, Output, Position, Result, Writer, Written};
 use async_trait::async_trait;
 use bytes::Bytes;
 use std::collections::{BTreeMap, HashMap};
@@ -55,15 +55,15 @@ impl Output for Kafka {
     }
 
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
-        self.open_telling(sink, &Notify::new()).await
+        self.open_for(sink, Opener { numbered: &Notify::new(), may_stand_in: false }).await
     }
 
-    async fn open_telling(&self, sink: Role, numbered: &Notify) -> Result<(Box<dyn Writer>, Position)> {
+    async fn open_for(&self, sink: Role, opener: Opener<'_>) -> Result<(Box<dyn Writer>, Position)> {
         let at_once = OPENS_PER_BROKER * self.client.broker_count().max(1);
         let _turn = self.opens.acquire_many(OPENS_AT_ONCE_MAX.div_ceil(at_once) as u32).await;
         if !self.is_transactional {
             self.read_limits_once().await?;
-            return self.open_appending(sink.task, numbered).await;
+            return self.open_appending(sink.task, opener).await;
         }
         let (outputs, positions) =
             (self.output_pins().await?, self.pins.get(&self.positions_name(self.job.instance)).await?);

@@ -167,7 +167,7 @@ impl Pins {
 
 /// The error for a message in one of Tarn's topics that Tarn cannot have written.
 pub fn foreign(partition: &Partition, scanned: &Scanned<'_>) -> Error {
-    Error::Fatal(format!("offset {} of {partition} holds a message that is not Tarn's", scanned.offset))
+    Error::fatal(format!("offset {} of {partition} holds a message that is not Tarn's", scanned.offset))
 }
 
 #[cfg(test)]

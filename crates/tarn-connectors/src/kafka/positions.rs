@@ -108,7 +108,7 @@ impl Positions {
         // A scan finds its start before its end, and a summary is appended before anything is deleted.
         let (reading, offsets) = self.client.scan(partition, ScanEnd::Acknowledged, add).await?;
         if reading.covered_below < offsets.start {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "something other than Tarn has deleted the records of {partition} before offset {}, so nothing tells \
                  what the job has committed",
                 offsets.start

@@ -117,7 +117,7 @@ impl KafkaReader {
                 && Box::pin(is_overwritten(&client, &partition, place.offset, landmark)).await?
             {
                 let lost_from = landmark.witness.map_or(place.offset, |witness| witness.offset);
-                return Err(Error::Fatal(partition.truncated(place.offset, lost_from)));
+                return Err(Error::fatal(partition.truncated(place.offset, lost_from)));
             }
             drop(turn);
             Ok(Answer { fetched, is_proven: has_news || is_proven && !was_away, epoch })

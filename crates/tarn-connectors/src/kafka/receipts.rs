@@ -66,8 +66,8 @@ impl Receipt {
     pub async fn find(self, client: &Client, partition: &Partition) -> Result<Option<RecordBatch>> {
         let lost = || partition.lost_output(self.offset);
         match client.batch_at(partition, self.offset, lost).await? {
-            Some(batch) if !self.is_of(&batch) => Err(Error::Fatal(lost())),
-            None if self.is_past_its_epoch(client, partition).await? => Err(Error::Fatal(lost())),
+            Some(batch) if !self.is_of(&batch) => Err(Error::fatal(lost())),
+            None if self.is_past_its_epoch(client, partition).await? => Err(Error::fatal(lost())),
             batch => Ok(batch),
         }
     }
@@ -95,7 +95,7 @@ impl Receipt {
             ),
             false => matches!(client.search(partition, self.offset, marker).await?, Search::Found(Kind::Abort)),
         };
-        if is_lost { Err(Error::Fatal(partition.lost_output(self.offset))) } else { Ok(()) }
+        if is_lost { Err(Error::fatal(partition.lost_output(self.offset))) } else { Ok(()) }
     }
 }
 
@@ -175,7 +175,7 @@ impl Receipts {
         for (partition, topic_id, receipt) in self.iter() {
             let batch = client.remote_batch_at(&partition.clone().with_topic_id(topic_id), receipt.offset).await;
             if batch.is_some_and(|batch| !receipt.is_of(&batch)) {
-                return Err(Error::Fatal(partition.lost_output(receipt.offset)));
+                return Err(Error::fatal(partition.lost_output(receipt.offset)));
             }
         }
         Ok(())

@@ -102,7 +102,7 @@ impl Kafka {
             };
             let letter = self.refusals.letter_writers[&task](written, &why, &limits).ok_or_else(|| {
                 let topic = &self.job.outputs[usize::from(written.stream)];
-                Error::Fatal(format!(
+                Error::fatal(format!(
                     "topic {topic:?} refuses a message, whose dead letter cannot be written either: {why}"
                 ))
             })?;

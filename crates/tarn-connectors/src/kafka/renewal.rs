@@ -9,7 +9,7 @@ use super::pins::{Pin, Pins};
 use crate::Renewal;
 use crate::{Error, Result};
 use std::sync::Arc;
-use tarn_protocol::{Epoch, STORE_LOSS};
+use tarn_protocol::{Epoch, Halt};
 
 impl Kafka {
     /// The same stores, for [this generation](tarn_protocol::Assignment::generation) of the job.
@@ -54,9 +54,9 @@ impl Kafka {
         for pin in pins.values().filter(|pin| pin.instance == instance && own_topics.contains(&pin.name)) {
             if !self.exists(pin).await? {
                 let topic = pin.topic();
-                return Err(Error::Fatal(format!(
-                    "{STORE_LOSS}: {topic} has been deleted, or deleted and created again"
-                )));
+                return Err(Error::Fatal(Halt::store_loss(format!(
+                    "{topic} has been deleted, or deleted and created again"
+                ))));
             }
         }
         Ok(())
@@ -77,10 +77,10 @@ impl Kafka {
         if self.own_topics(instance).into_iter().all(|name| pins.contains_key(&(instance, name))) {
             return Ok(());
         }
-        Err(Error::Fatal(format!(
-            "{STORE_LOSS}: {} has no record of the job; check that these are the right brokers",
+        Err(Error::Fatal(Halt::store_loss(format!(
+            "{} has no record of the job; check that these are the right brokers",
             self.pins.topic()
-        )))
+        ))))
     }
 
     /// Makes sure that the job's claim can be read, even if its pins are gone. No waiver replaces the claim, since
@@ -88,7 +88,7 @@ impl Kafka {
     pub async fn find_claim(&self) -> Result<()> {
         let name = self.claims_name(self.job.instance);
         if self.client.describe_surely(&Topic::named(&name)).await?.is_none() {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "Kafka has no topic {name:?}, so these are the wrong brokers, or this run of the job has been retired"
             )));
         }

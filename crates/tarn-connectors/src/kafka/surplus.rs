@@ -11,7 +11,7 @@ use super::records::{Kind, RecordBatch};
 use super::tally::Transaction;
 use crate::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tarn_protocol::{STORE_LOSS, TaskId};
+use tarn_protocol::{Halt, TaskId};
 
 const PARTITIONS_AT_ONCE_MAX: usize = 64;
 /// How far the timestamps of one sink's batches and markers may be out of order.
@@ -65,10 +65,10 @@ impl Kafka {
             };
             match client.search_contents(&partition, floor, pick).await? {
                 Search::Found(true) => Err(Error::Fenced),
-                Search::Found(false) => Err(Error::Fatal(format!(
-                    "{STORE_LOSS}: {own} has lost its end, so nothing tells what task {task} has committed to {partition}; \
+                Search::Found(false) => Err(Error::Fatal(Halt::store_loss(format!(
+                    "{own} has lost its end, so nothing tells what task {task} has committed to {partition}; \
                      see docs/kafka.md for how to prevent that"
-                ))),
+                )))),
                 Search::Deleted | Search::Ended => Ok(()),
             }
         };

@@ -81,7 +81,7 @@ impl Client {
             for index in 0..batch.len() {
                 let offset = batch.offset(index);
                 let untimed = || {
-                    Error::Fatal(format!(
+                    Error::fatal(format!(
                         "offset {offset} of partition {partition} of stream {stream:?} has no timestamp, so a source \
                          cannot start there at a time; start it at the earliest or the latest offsets"
                     ))
@@ -341,7 +341,7 @@ impl Ledger for Client {
 
     async fn trim(&self, mark: &LedgerMark) -> Result<()> {
         let [mark] = mark.0[..] else {
-            return Err(Error::Fatal(format!("{mark:?} is another ledger's; keep a job on the ledger it began with")));
+            return Err(Error::fatal(format!("{mark:?} is another ledger's; keep a job on the ledger it began with")));
         };
         call!(self.ledger, Request::LedgerTrim { instance: self.job.instance, tasks: self.job.tasks, mark })
     }

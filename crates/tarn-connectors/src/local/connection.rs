@@ -48,7 +48,7 @@ impl Connection {
     pub async fn call(&self, request: Request, patience: Duration) -> Result<Reply> {
         let number = self.next_call.fetch_add(1, Ordering::Relaxed);
         let frame = wire::encode(number, &request).map_err(|error| {
-            Error::Fatal(format!(
+            Error::fatal(format!(
                 "too much for the launcher's store at once: {error}; have the job write smaller messages"
             ))
         })?;

@@ -56,7 +56,7 @@ impl Batching {
     /// Refuses a table whose rows would not share the fate of `tarn_sinks`.
     pub fn read(row: &Row) -> Result<Batching> {
         if let Some(table) = row.try_get::<_, Option<&str>>("unsafe")? {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "table {table} is unlogged or foreign, so a crash could lose or repeat its rows unnoticed; run \
                  ALTER TABLE {table} SET LOGGED or write to an ordinary table, and start again"
             )));

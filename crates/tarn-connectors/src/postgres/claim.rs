@@ -130,7 +130,7 @@ async fn try_claim(output: &WithTables, attempt: Attempt) -> Result<()> {
     }
     if attempt != Attempt::New && transaction.query_opt(IS_KNOWN, &[&instance]).await?.is_none() {
         transaction.commit().await?;
-        return Err(Error::Fatal(format!(
+        return Err(Error::fatal(format!(
             "the control store remembers job {name:?} but PostgreSQL's tarn_jobs does not, so its rows may be lost; \
              give --postgres the database that it had. If it has never had a table before, run \
              INSERT INTO tarn_jobs VALUES ({instance}, '', '{{}}') and start again"
@@ -170,7 +170,7 @@ async fn refuse_rivals(
     let Some(rival) = client.query_opt(RIVAL, &[&job.instance.cast_signed(), name, &tables]).await? else {
         return Ok(());
     };
-    Err(Error::Fatal(format!(
+    Err(Error::fatal(format!(
         "another run of job {name:?} has these tables, and this control store knows nothing of it, so it would write \
          everything twice; give it the control store that it had, or to start afresh, end that run and \
          DELETE FROM tarn_jobs WHERE instance = {}",

@@ -83,7 +83,7 @@ impl From<Failure> for Error {
     fn from(failure: Failure) -> Error {
         match failure {
             Failure::Refused(Refusal { why, .. }) => {
-                Error::Fatal(format!("{why}; put the table or --postgres right, and start again"))
+                Error::fatal(format!("{why}; put the table or --postgres right, and start again"))
             }
             Failure::Other(error) => error,
         }

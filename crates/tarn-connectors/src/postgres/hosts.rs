@@ -12,7 +12,7 @@ use tokio_postgres::config::{Host, LoadBalanceHosts};
 pub(super) fn each_of(all: &Config) -> Result<Vec<Config>> {
     let (count, addresses, ports) = (all.get_hosts().len(), all.get_hostaddrs(), all.get_ports());
     if ![0, count].contains(&addresses.len()) || ![0, 1, count].contains(&ports.len()) {
-        return Err(Error::Fatal(format!("postgres has {count} hosts; give a port, and any hostaddr, for each")));
+        return Err(Error::fatal(format!("postgres has {count} hosts; give a port, and any hostaddr, for each")));
     }
     let of_host = |(index, host): (usize, &Host)| {
         let mut one = without_hosts(all);

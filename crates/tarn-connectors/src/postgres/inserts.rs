@@ -153,7 +153,7 @@ impl Inserts {
 
     async fn set_aside(&mut self, within: &Transaction<'_>, record: &str, why: &str) -> Result<(), Error> {
         if !self.sets_aside {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "{why}; put the table right, or call Job::dead_letters to set such rows aside, and start again"
             )));
         }

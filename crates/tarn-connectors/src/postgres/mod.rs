@@ -23,7 +23,7 @@ pub use crate::Table;
 pub use claim::Claims;
 pub use server::Server;
 
-use crate::{JobIdentity, Limits, Output, Position, Result, Writer};
+use crate::{JobIdentity, Limits, Opener, Output, Position, Result, Writer};
 use async_trait::async_trait;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,13 +68,13 @@ impl Output for WithTables {
     }
 
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
-        self.open_telling(sink, &Notify::new()).await
+        self.open_for(sink, Opener { numbered: &Notify::new(), may_stand_in: false }).await
     }
 
-    async fn open_telling(&self, sink: Role, numbered: &Notify) -> Result<(Box<dyn Writer>, Position)> {
+    async fn open_for(&self, sink: Role, opener: Opener<'_>) -> Result<(Box<dyn Writer>, Position)> {
         match self.tables.get(&sink.task) {
             Some(table) => server::in_time(sink::open(self, sink, table)).await,
-            None => self.streams.open_telling(sink, numbered).await,
+            None => self.streams.open_for(sink, opener).await,
         }
     }
 

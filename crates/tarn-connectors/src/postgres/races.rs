@@ -181,7 +181,7 @@ fn lowest_mark_us(own_us: i64, open_for: Duration) -> i64 {
 }
 
 fn race(target: &Target, key: &[String], visit: &Visit) -> Error {
-    Error::Fatal(format!(
+    Error::fatal(format!(
         "two writers race for the row of table {} whose ({}) is ({}), so it could end with the older record: its records \
          have different keys in the stream; key the stream by the primary key or a part of it, start the job, and run \
          `tarn recover`",

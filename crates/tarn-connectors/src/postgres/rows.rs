@@ -62,16 +62,16 @@ pub(super) struct Target {
 
 impl Target {
     pub async fn look_up(client: &Client, Table { name, is_upsert }: &Table) -> Result<Target> {
-        let missing = || Error::Fatal(format!("PostgreSQL has no table {name}; create it, and start again"));
+        let missing = || Error::fatal(format!("PostgreSQL has no table {name}; create it, and start again"));
         let row = client.query_opt(LOOK_UP, &[name]).await?.ok_or_else(missing)?;
         let key: Vec<String> = row.try_get(1)?;
         if *is_upsert && key.is_empty() {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "table {name} has no primary key to upsert by; add one, and start again"
             )));
         }
         if *is_upsert && row.try_get("key_defers")? {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "table {name} has a DEFERRABLE primary key, by which PostgreSQL cannot upsert; make it a plain one, and \
                  start again"
             )));
@@ -128,7 +128,7 @@ impl Target {
         let names = Vec::from_iter(self.columns.iter().map(|column| column.name().to_owned()));
         // The server would shorten a long name to a column's, and then find no value under that.
         if let Some(field) = fields.iter().find(|field| !names.contains(field)) {
-            return Err(Error::Fatal(format!("table {table} has no column {field:?}; add it, and start again")).into());
+            return Err(Error::fatal(format!("table {table} has no column {field:?}; add it, and start again")).into());
         }
         let rows = self.rows();
         let Some(key) = &self.upsert_key else {

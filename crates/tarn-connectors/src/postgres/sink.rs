@@ -127,7 +127,7 @@ pub(super) async fn read_position(server: &Server, instance: u64, task: TaskId) 
 /// Also gives how many records of the next frame are done.
 fn position_in(row: &Row, task: TaskId) -> Result<(Position, u64)> {
     position_of(row.try_get("count")?, row.try_get("frontier")?)
-        .ok_or_else(|| Error::Fatal(format!("task {task}'s row of tarn_sinks is damaged; restore the database")))
+        .ok_or_else(|| Error::fatal(format!("task {task}'s row of tarn_sinks is damaged; restore the database")))
 }
 
 fn position_of(count: i64, frontier: Vec<i64>) -> Option<(Position, u64)> {

@@ -67,7 +67,7 @@ impl Url {
                 key if OWN.contains(&key) => _ = own.insert(key, value.as_str()),
                 key if IGNORED.contains(&key) || HARMLESS.contains(&(key, value)) => {}
                 key if REFUSED.contains(&key) => {
-                    return Err(Error::Fatal(format!("postgres has {key}, which Tarn cannot honour; take it out")));
+                    return Err(Error::fatal(format!("postgres has {key}, which Tarn cannot honour; take it out")));
                 }
                 // The client library would take all before it for the user, and all after it for the host.
                 _ if is_url => rest.push(text.replace('@', "%40")),
@@ -93,7 +93,7 @@ impl Url {
             Some("allow" | "prefer") | None => SslMode::Prefer,
             Some("disable") => SslMode::Disable,
             Some(other) => {
-                return Err(Error::Fatal(format!(
+                return Err(Error::fatal(format!(
                     "postgres has sslmode {other:?}; give verify-full, prefer or disable"
                 )));
             }

@@ -23,7 +23,7 @@ impl Https {
         let acceptor = Renewable::new(None, Some((&chain, &key)), move |_, _| {
             load(&folder).map_err(|why| {
                 let folder = folder.display();
-                Error::Fatal(format!(
+                Error::fatal(format!(
                     "cannot use {folder} for HTTPS: {why}; it needs {CERTIFICATE_FILE} and {KEY_FILE}"
                 ))
             })

@@ -172,7 +172,7 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
 }
 
 fn unusable(path: &Path, why: impl Display) -> Error {
-    Error::Fatal(format!(
+    Error::fatal(format!(
         "cannot use {} for TLS: {why}; --tls needs a folder with {AUTHORITY_FILE}, {CERTIFICATE_FILE} and {KEY_FILE}, \
          such as `tarn certs` makes",
         path.display()

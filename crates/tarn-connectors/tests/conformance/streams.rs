@@ -3,7 +3,9 @@
 use super::{Clients, Streams};
 use bytes::Bytes;
 use std::time::{Duration, Instant};
-use tarn_connectors::{Error, JobIdentity, Message, Output, Position, Reader, StreamId, Writer, Written, partition_of};
+use tarn_connectors::{
+    Error, JobIdentity, Message, Opener, Output, Position, Reader, StreamId, Writer, Written, partition_of,
+};
 use tarn_protocol::{Epoch, LedgerKey, Role, TaskId, Tick};
 use tokio::time::sleep;
 
@@ -147,7 +149,7 @@ pub async fn an_open_that_begins_once_another_has_its_number_wins(subject: &impl
     let (job, clients) = start(subject).await;
     let (successor, numbered) = (subject.connect(job), tokio::sync::Notify::new());
     let earlier = async {
-        let opened = clients.output.open_telling(role(0, 1), &numbered).await;
+        let opened = clients.output.open_for(role(0, 1), Opener { numbered: &numbered, may_stand_in: false }).await;
         numbered.notify_one();
         opened
     };

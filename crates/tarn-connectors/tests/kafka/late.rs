@@ -1,6 +1,8 @@
 //! A batch that reaches the broker late, since its writer was paused as it sent it or the network held it, and the
 //! tripwires that keep it out.
 
+mod stand_ins;
+
 use crate::conformance::streams::{claim_new, frame, position, role};
 use crate::losses::write;
 use crate::servers::{Servers, assert_fatal, eventually, settled};
@@ -43,6 +45,8 @@ struct Proxy {
     lacks_controller: AtomicBool,
     /// Never answers such a request, like a broker that is waiting for a former controller.
     forwards_in_vain: AtomicBool,
+    /// Never gives a producer an epoch, like a coordinator that has a frozen follower.
+    lacks_coordinator: AtomicBool,
     has_lost_answer: AtomicBool,
     /// The request, and the open connection on which the broker is to get it.
     held: Mutex<Option<(Vec<u8>, TcpStream)>>,
@@ -70,7 +74,9 @@ impl Proxy {
                 return Ok(());
             } else if is_for_controller && self.lacks_controller.load(SeqCst) {
                 return Ok(());
-            } else if is_for_controller && self.forwards_in_vain.load(SeqCst) {
+            } else if is_for_controller && self.forwards_in_vain.load(SeqCst)
+                || is(ApiKey::InitProducerId) && self.lacks_coordinator.load(SeqCst)
+            {
                 return read_frame(&mut client).map(drop);
             } else if is(ApiKey::Produce) && self.is_lax.load(SeqCst) {
                 request = without_second_producer(request);
@@ -90,6 +96,7 @@ impl Proxy {
     }
 }
 
+/// With that, a write passes the check of its wire.
 fn without_second_producer(frame: Vec<u8>) -> Vec<u8> {
     let mut bytes = Bytes::from(frame).slice(4..);
     let header = RequestHeader::decode(&mut bytes, 2).unwrap();

@@ -175,7 +175,7 @@ async fn transactions_are_refused_before_protocol_2_unless_they_are_trusted() {
 /// The error with which a sink's open fails for good.
 async fn refusal(kafka: &Kafka) -> String {
     match settled(async || kafka.open(role(0, 2)).await).await.err() {
-        Some(Error::Fatal(text)) => text,
+        Some(Error::Fatal(halt)) => halt.message,
         other => panic!("expected a fatal error, but got {other:?}"),
     }
 }

@@ -102,7 +102,7 @@ async fn a_damaged_store_is_refused_or_still_has_everything() {
         }
         match read_everything(copy.path()).await {
             Ok(is_whole) => assert!(is_whole, "damage to {victim:?} lost data silently"),
-            Err(Error::Fatal(reason)) if reason.contains("damaged") => refusals += 1,
+            Err(Error::Fatal(reason)) if reason.message.contains("damaged") => refusals += 1,
             Err(other) => panic!("damage to {victim:?} gave {other:?}"),
         }
     }

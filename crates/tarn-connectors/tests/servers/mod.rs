@@ -213,7 +213,7 @@ pub async fn settled<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T
 #[track_caller]
 pub fn assert_fatal<T>(outcome: Result<T>, words: &str) {
     match outcome.err() {
-        Some(Error::Fatal(text)) => assert!(text.contains(words), "{text:?} lacks {words:?}"),
+        Some(Error::Fatal(text)) => assert!(text.message.contains(words), "{text:?} lacks {words:?}"),
         other => panic!("expected a fatal error with {words:?}, but got {other:?}"),
     }
 }

@@ -7,12 +7,12 @@ use anyhow::Result;
 use tarn_connectors::retry::persist;
 use tarn_plan::program::Plan;
 use tarn_plan::task_meta::TaskMeta;
-use tarn_protocol::{JobPhase, Record, VertexId, meta_of_part};
+use tarn_protocol::{Halt, JobPhase, Record, VertexId, meta_of_part};
 use tarn_runtime::continuity::input_check::{sort, sound_part};
 use tarn_runtime::job::{Instance, Job};
 use tarn_runtime::starting_offsets::Starting;
 
-pub(crate) async fn note(job: &Job, instance: &Instance, record: &Record) -> Result<(), String> {
+pub(crate) async fn note(job: &Job, instance: &Instance, record: &Record) -> Result<(), Halt> {
     let note_all = async || {
         let former: Plan = serde_json::from_str(record.job_of_checkpoint())?;
         for vertex in (0..former.vertices.len()).filter(|vertex| former.vertices[*vertex].source.is_some()) {

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use tarn_plan::program::Plan;
-use tarn_protocol::{Record, Repairs, TaskId, Tick, unrestorable_task};
+use tarn_protocol::{Record, Repairs, TaskId, Tick};
 use tarn_runtime::continuity::input_check::sound_part;
 use tarn_runtime::job::{Instance, Job, plan_of};
 
@@ -16,7 +16,7 @@ pub(crate) async fn assess(
 ) -> Result<Vec<String>> {
     let plan = if record.reshapes_another() { &plan_of(record.job_of_checkpoint())? } else { &*job.plan };
     let (checkpoint, tasks) = (record.progress.checkpoint, plan.topology().task_count());
-    let failed = record.progress.halt.as_deref().and_then(unrestorable_task);
+    let failed = record.progress.halt.as_ref().and_then(|halt| halt.cause.unrestorable_task());
     // A job that is reshaping gives up a task only for a failure that names one.
     if checkpoint == Tick::ZERO || record.reshapes_another() && failed.is_none() {
         return Ok(Vec::new());

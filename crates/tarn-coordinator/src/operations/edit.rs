@@ -237,7 +237,7 @@ impl Course {
         let stages = Vec::from_iter(prepared.iter().map(|it| &it.change.stage));
         let record = self.process.led.borrow().clone().ok_or_else(deposed)?;
         let note = || async { reload::note_edit(&self.process.job, &record, &stages).await.map_err(sort) };
-        persist("note an edit", note).await.map_err(|why| (StatusCode::CONFLICT, why))?;
+        persist("note an edit", note).await.map_err(|why| (StatusCode::CONFLICT, why.message))?;
         let found = self.make(&edits).await?;
         // No key and no value, since nothing erases a log.
         tracing::info!("an operator has edited the state of {stages:?}");
@@ -272,8 +272,8 @@ impl Course {
         let edit_of = |task| {
             let (vertex, index) = job.topology.locate(task);
             let parallelism = job.plan.vertices[vertex.0].shape.parallelism;
-            let own_part = |Prepared { is_broadcast, change, .. }: &Prepared| {
-                let is_own = |key: &&Vec<u8>| *is_broadcast || partition_of(key, parallelism) == index;
+            let own_part = |Prepared { is_broadcast, owner_of, change, .. }: &Prepared| {
+                let is_own = |key: &&Vec<u8>| *is_broadcast || partition_of(owner_of(key), parallelism) == index;
                 let keys = BTreeSet::from_iter(change.keys.iter().filter(is_own).cloned());
                 let Change { stage, action, is_erasure, .. } = (!keys.is_empty()).then_some(change)?;
                 Some(Change { stage: stage.clone(), keys, action: action.clone(), is_erasure: *is_erasure })

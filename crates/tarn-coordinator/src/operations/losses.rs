@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use tarn_connectors::{Continuity, Error, Extent, InputPosition, Ledger, Position, may_lack_deletions};
+use tarn_connectors::{Continuity, Error, Extent, InputPosition, Ledger, Position};
 use tarn_plan::task_meta::TaskMeta;
 use tarn_protocol::{
-    CutBack, JobPhase, LEDGER_LOSS, LedgerKey, Outline, Record, Repairs, Role, TaskId, Tick, VertexId, Waiver,
-    meta_of_part, uncommitted_in_part,
+    Cause, CutBack, JobPhase, LedgerKey, Outline, Record, Repairs, Role, TaskId, Tick, VertexId, Waiver, meta_of_part,
+    uncommitted_in_part,
 };
 use tarn_runtime::continuity::former_sinks::Lacking;
 use tarn_runtime::continuity::{former_sinks, input_check};
@@ -72,7 +72,8 @@ pub(crate) async fn assess(job: &Job, instance: &Instance, record: &Record) -> R
     }
     let Assessment { repairs, losses, .. } = assessment;
     let Record { assignment, progress, .. } = record;
-    let (error, checkpoint) = (progress.halt.clone().unwrap_or_default(), progress.checkpoint);
+    let (error, checkpoint) =
+        (progress.halt.as_ref().map(ToString::to_string).unwrap_or_default(), progress.checkpoint);
     let waiver = Waiver { error, checkpoint, losses, repairs, ..Waiver::default() };
     let shown = postcard::to_stdvec(&(assignment.instance, assignment.rollback, &waiver))?;
     Ok(Waiver { id: xxhash_rust::xxh3::xxh3_64(&shown), ..waiver })
@@ -166,6 +167,10 @@ impl Assessment<'_> {
         }
     }
 
+    fn has_failed_for(&self, cause: &Cause) -> bool {
+        self.record.progress.halt.as_ref().is_some_and(|halt| halt.cause == *cause)
+    }
+
     fn table_of(&self, task: TaskId) -> Option<&str> {
         Some(&self.job.plan.vertices[self.job.topology.locate(task).0.0].table.as_ref()?.name)
     }
@@ -198,8 +203,7 @@ impl Assessment<'_> {
                  and have no effect on state"
             ));
         }
-        let lacks_deletions =
-            self.record.progress.halt.as_ref().is_some_and(|it| it.contains(&may_lack_deletions(name)));
+        let lacks_deletions = self.has_failed_for(&Cause::MissedDeletions(name.to_owned()));
         if lacks_deletions {
             self.losses.push(format!(
                 "input {name:?}: a key whose tombstone Kafka has dropped stays in the job's state, until its table is loaded again"
@@ -255,7 +259,7 @@ impl Assessment<'_> {
             return Some(BTreeMap::new());
         }
         // A ledger that has lost steps, or that an earlier waiver has replaced, would show too few.
-        let has_gaps = self.record.progress.halt.as_ref().is_some_and(|reason| reason.starts_with(LEDGER_LOSS));
+        let has_gaps = self.has_failed_for(&Cause::LedgerLoss);
         if has_gaps || self.record.pending_waiver().is_some() {
             return None;
         }
@@ -275,9 +279,9 @@ impl Assessment<'_> {
 
 /// The offsets that the steps in `outline` read. The ledger may be far larger than memory, so it is scanned twice.
 async fn find_reads(ledger: &dyn Ledger, key: LedgerKey, mut outline: Outline) -> Result<BTreeMap<u32, Range<u64>>> {
-    ledger.scan(key, &mut |entry| outline.add(&entry).map_err(Error::Fatal)).await?;
+    ledger.scan(key, &mut |entry| outline.add(&entry).map_err(Error::fatal)).await?;
     let (sieve, mut reads) = (outline.into_sieve(), BTreeMap::new());
-    let mut add_reads = |entry: Bytes| {
+    let mut add_reads = |entry: Bytes| -> Result<(), String> {
         for decisions in sieve(&entry)? {
             for (partition, offsets) in offsets_read(&decisions)? {
                 let all = reads.entry(partition).or_insert(offsets.clone());
@@ -286,7 +290,7 @@ async fn find_reads(ledger: &dyn Ledger, key: LedgerKey, mut outline: Outline) -
         }
         Ok(())
     };
-    ledger.scan(key, &mut |entry| add_reads(entry).map_err(Error::Fatal)).await?;
+    ledger.scan(key, &mut |entry| add_reads(entry).map_err(Error::fatal)).await?;
     Ok(reads)
 }
 

@@ -48,8 +48,9 @@ impl Course {
         let unavailable = |error: tarn_state::Error| tarn_connectors::Error::Unavailable(error.to_string());
         let stores = self.process.job.checkpoints(self.next_record().await?.assignment.instance);
         for store in stores.map_err(|error| fail(error.to_string()))?.all() {
-            let mut ticks =
-                persist("list the checkpoints", || store.ticks().map_err(unavailable)).await.map_err(fail)?;
+            let mut ticks = persist("list the checkpoints", || store.ticks().map_err(unavailable))
+                .await
+                .map_err(|why| fail(why.message))?;
             if ticks.last() <= Some(&self.next_record().await?.progress.checkpoint) {
                 continue;
             }
@@ -57,7 +58,7 @@ impl Course {
             let checkpoint = self.checkpoint().await?;
             ticks.retain(|tick| *tick > checkpoint);
             let remove = || store.remove_ticks(ticks.clone()).map_err(unavailable);
-            persist("remove what an import has left", remove).await.map_err(fail)?;
+            persist("remove what an import has left", remove).await.map_err(|why| fail(why.message))?;
         }
         Ok(())
     }
@@ -158,7 +159,9 @@ impl Course {
             }
             Ok(others)
         };
-        persist("read the list of workers' disks", sift).await.map_err(|why| (StatusCode::INTERNAL_SERVER_ERROR, why))
+        persist("read the list of workers' disks", sift)
+            .await
+            .map_err(|why| (StatusCode::INTERNAL_SERVER_ERROR, why.message))
     }
 
     /// Waits until the ledger and the checkpoint store have let go of all that they hold now. A later checkpoint is needed for

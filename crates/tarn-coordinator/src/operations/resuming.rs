@@ -6,7 +6,7 @@ use tarn_connectors::Renewal;
 use tarn_connectors::retry::persist;
 use tarn_plan::program::Plan;
 use tarn_protocol::coordinator::LAPSE_SILENCES;
-use tarn_protocol::{JobPhase, Progress, Record, unrestorable_task};
+use tarn_protocol::{Cause, Halt, JobPhase, Progress, Record};
 use tarn_runtime::job::{Instance, Job};
 use tarn_runtime::refusal::Refusal;
 use tokio::time::{Instant, sleep};
@@ -16,7 +16,7 @@ pub(crate) fn explain_failure(progress: &Progress) -> Option<String> {
     const RESTART: &str = "start the job again, with `tarn run` or by restarting every process";
     let reason = progress.halt.as_ref()?;
     let needs_old_code = progress.phase == JobPhase::Reshaping && !progress.allows_waiver();
-    Some(if needs_old_code && unrestorable_task(reason).is_some() {
+    Some(if needs_old_code && reason.cause.unrestorable_task().is_some() {
         format!(
             "{reason}. Put that right and {RESTART}. If it cannot be put right, start the code that was stopped, with \
              its --parallelism, and see what going on without that task would give up: run `tarn recover`"
@@ -26,7 +26,7 @@ pub(crate) fn explain_failure(progress: &Progress) -> Option<String> {
             "{reason}. The stopping point is as it was: mend this code or go back to the old, and {RESTART}. If the old \
              code fails too, see what going on with it would give up: run `tarn recover`"
         )
-    } else if progress.started && is_stages_own(reason) {
+    } else if progress.started && reason.cause == Cause::Stage {
         // Going on without replay would bring the same record to the same code.
         format!("{reason}. To resume exactly once, put that right and {RESTART}")
     } else if progress.allows_waiver() {
@@ -39,20 +39,12 @@ pub(crate) fn explain_failure(progress: &Progress) -> Option<String> {
     })
 }
 
-/// Whether these are the words of a [stage's failure](tarn_plan::program::Failure::Stage).
-fn is_stages_own(reason: &str) -> bool {
-    reason
-        .strip_prefix("stage \"")
-        .and_then(|rest| rest.split_once('"'))
-        .is_some_and(|(_, rest)| rest.starts_with(" failed: "))
-}
-
 /// Gives the record once this job may lead it. Code that would replay another version's work must not take that from
 /// processes which are still doing it, so it waits until the record has ended or lapsed.
 pub(crate) async fn await_vacancy(job: &Job) -> Result<Record, Refusal> {
     let mut first_seen = None;
     loop {
-        let record = persist("reach the control store", || job.preview_record()).await.map_err(Refusal)?;
+        let record = persist("reach the control store", || job.preview_record()).await.map_err(Refusal::from)?;
         job.check_against(&record)?;
         let is_other = record.version > 0 && record.assignment.job != job.description;
         if !is_other || record.progress.has_ended() || record.progress.phase.is_at_stopping_point() {
@@ -73,7 +65,7 @@ pub(crate) async fn await_vacancy(job: &Job) -> Result<Record, Refusal> {
 }
 
 /// If `record` starts a generation of the job, has Kafka carry over all that the job has not given up.
-pub(crate) async fn renew_topics(process: &Process, instance: &Instance, record: &Record) -> Result<(), String> {
+pub(crate) async fn renew_topics(process: &Process, instance: &Instance, record: &Record) -> Result<(), Halt> {
     // A job that starts from a savepoint is reshaping before it has any topics.
     let Some(kafka) = instance.stores.kafka.as_ref().filter(|_| record.progress.started) else { return Ok(()) };
     let is_reshaping = record.progress.phase == JobPhase::Reshaping;

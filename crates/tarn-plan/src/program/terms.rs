@@ -10,6 +10,8 @@ pub const BROADCAST: &str = "broadcast state";
 pub const VERSIONS: &str = "the versions of a table, and records to join with them";
 /// How the plan's words for a part of a default begin.
 pub const DEFAULT_OF: &str = "the default of ";
+/// As a length of history in the plan that an import makes up: the files are to have all of it.
+pub const IMPORTED_US: u64 = u64::MAX;
 
 /// For each place where a job in another language keeps values, the types that its code declares for their parts.
 pub type Hints = BTreeMap<String, BTreeMap<String, String>>;
@@ -37,6 +39,10 @@ impl Terms {
         if self.models != former.models {
             return Err("the names of its models differ".into());
         }
+        // Only a reshaping notes from when such a feature has its records.
+        if let Some((stage, feature)) = self.longer_history_than(former) {
+            return Err(format!("in stage {stage:?}, feature {feature:?} is new, or has a longer range or lag"));
+        }
         for (place, parts) in &self.hints {
             for (part, is) in parts {
                 let Some(was) = former.hints.get(place).and_then(|parts| parts.get(part)) else { continue };
@@ -46,6 +52,14 @@ impl Terms {
             }
         }
         Ok(())
+    }
+
+    fn longer_history_than(&self, former: &Terms) -> Option<(&String, &String)> {
+        self.histories_us.iter().find_map(|(stage, features)| {
+            let kept = former.histories_us.get(stage)?;
+            let longer = features.iter().find(|(name, own_us)| kept.get(*name).is_none_or(|kept_us| kept_us < own_us));
+            longer.map(|(name, _)| (stage, name))
+        })
     }
 
     pub(super) fn is_empty(&self) -> bool {

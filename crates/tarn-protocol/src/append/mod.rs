@@ -73,6 +73,9 @@ pub struct Appender<P, W, M> {
     is_closing: bool,
     /// Whether it may soon write no more, and so cannot keep any floor fresh.
     pub has_expired: bool,
+    /// Whether it is a *stand-in*, which writes in its predecessor's epoch and has put no marker in any partition. A batch of
+    /// the predecessor's may then land above a floor until its own next one has, so no floor is raised and no partition dropped.
+    pub is_stand_in: bool,
     /// The last bookmark that was sent, and whether the store has yet to acknowledge it.
     bookmark: Bookmark<P, W>,
     is_bookmarking: bool,
@@ -108,6 +111,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
             awaited: Vec::new(),
             is_closing: false,
             has_expired: false,
+            is_stand_in: false,
             recorded: found.count,
             recorded_wire: None,
             bookmark: found,
@@ -192,6 +196,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
     /// Ends an order, after which it has been given `count` frames. If the order `closes`, it also records that it has
     /// written no others. Returns the partitions that have anything unwritten, in order.
     pub fn end_order(&mut self, count: u64, size_bytes: usize, closes: bool) -> Vec<P> {
+        assert!(!(closes && self.is_stand_in), "only a writer that has fenced its partitions can close them");
         self.unrecorded.extend((size_bytes > 0).then_some((count, size_bytes)));
         (self.given, self.is_closing) = (count, closes);
         let busy = self.lanes_with(Lane::is_busy);
@@ -281,7 +286,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
     pub fn refresh(&mut self, now: Time) {
         let stale =
             self.lanes_with(|lane| lane.status == Status::Listed && now >= lane.floor_at + self.policy.floor_age);
-        if !stale.is_empty() && !std::mem::replace(&mut self.is_reflooring, true) {
+        if !stale.is_empty() && !self.keeps_floors() && !std::mem::replace(&mut self.is_reflooring, true) {
             self.requests.push_back(Request::Refloor(stale));
         }
         self.write_bookmark(now);
@@ -310,8 +315,9 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
             return;
         }
         let (count, lists_none, mut listed) = (self.confirmed(), self.is_closing || self.has_expired, BTreeMap::new());
+        let keeps_floors = self.keeps_floors();
         for (id, lane) in &mut self.lanes {
-            let is_settled = !lane.is_busy() && lane.listing.end.frames_begun() <= count;
+            let is_settled = !keeps_floors && !lane.is_busy() && lane.listing.end.frames_begun() <= count;
             match lane.status {
                 Status::Unlisted | Status::Locating => continue,
                 _ if is_settled && (lists_none || now >= lane.written_at + self.policy.listed_idle) => {
@@ -342,6 +348,10 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
 
     fn lanes_with(&self, is_wanted: impl Fn(&Lane<W, M>) -> bool) -> Vec<P> {
         self.lanes.iter().filter(|(_, lane)| is_wanted(lane)).map(|(id, _)| *id).collect()
+    }
+
+    fn keeps_floors(&self) -> bool {
+        self.is_stand_in && self.keeps(Safeguard::StandInKeepsFloors)
     }
 
     fn keeps(&self, safeguard: Safeguard) -> bool {

@@ -3,6 +3,10 @@
 //! Nobody can say beforehand how much time is spare: workers share cores, and a busy one batches better. So the *slack* is
 //! found by feedback. It falls as inputs queue anywhere in the job, until the queues stop growing. Beneath it each chore has
 //! a *floor*, which rises for as long as the chore is overdue, so that a job that is always behind still gets it done.
+//!
+//! All those shares suppose that the worker has a core. One whose host gives it a tenth of that would spend it all on a
+//! checkpoint, and a low priority does not help against a quota or a hypervisor. So a worker that is *starved* has less slack
+//! and lower floors, which then take longer to rise. `journal/starved-workers.md` has the figures.
 
 use super::{Allowance, Chore};
 use crate::lag::LATE_FROM_MS;
@@ -27,6 +31,10 @@ const CHECKPOINT_DOUBLINGS: u32 = 5;
 const CHECKPOINT_FLOOR_FRACTION: f64 = 0.25;
 /// A worker with no primary delays no record by using the core that it was given.
 const OWN_CORES: f64 = 1.0;
+/// A worker that loses more than this share of its time is starved. Its shares halve for each so much more, down to a limit.
+const STARVED_FROM_LOSS: f64 = 0.3;
+const HALVING_LOSS: f64 = 0.075;
+const STARVED_HALVINGS_MAX: f64 = 4.0;
 
 /// What one worker remembers in order to set its shares.
 #[derive(Default)]
@@ -51,6 +59,8 @@ pub(crate) struct Policy {
     stands_still: bool,
     is_checkpoint_wanted: bool,
     queued: Duration,
+    /// The share of its time that the worker has lately wanted a core and had none.
+    pub processor_loss: f64,
 }
 
 impl Policy {
@@ -105,32 +115,41 @@ impl Policy {
             |since: Option<Time>, every| doubled(since.map_or(Duration::ZERO, |at| now.saturating_sub(at)), every);
         let floor_since = |since| FLOOR_CORES_MIN * doubled(since, FLOOR_DOUBLING_TIME);
         let (floor, ceiling) = match chore {
+            // The job is not protected meanwhile, so this floor holds however starved the worker is.
             Chore::Rebuild => (floor_since(self.rebuilding_since) * boost, f64::INFINITY),
             Chore::Checkpoint if self.is_checkpoint_wanted => (floor_since(self.checkpointing_since), f64::INFINITY),
             Chore::Checkpoint => {
                 let every = config.checkpoint_interval / CHECKPOINT_DOUBLINGS;
-                let spread = CHECKPOINT_CORES_FIRST * doubled(self.checkpointing_since, every);
+                let spread = CHECKPOINT_CORES_FIRST * doubled(self.checkpointing_since, every) / self.starvation();
                 // One failure makes another likely, and that would void a checkpoint which was still being spread.
                 let has_failed = self.rebuilt_at.is_some_and(|at| now < at + config.checkpoint_interval / 2);
                 let fraction = CHECKPOINT_FLOOR_FRACTION / if self.rebuilding_since.is_some() { 4.0 } else { 1.0 };
                 (spread * fraction, if has_failed { f64::INFINITY } else { spread })
             }
-            Chore::Compaction => (floor_since(self.late_since), f64::INFINITY),
+            Chore::Compaction => (floor_since(self.late_since) / self.starvation(), f64::INFINITY),
         };
         slack.max(floor.min(FLOOR_CORES_MAX)).min(ceiling)
     }
 
     fn slack(&self) -> f64 {
-        SLACK_CORES_MAX / doubled(self.queued, HALVING_WAIT)
+        SLACK_CORES_MAX / doubled(self.queued, HALVING_WAIT) / self.starvation()
+    }
+
+    /// What its shares are divided by.
+    fn starvation(&self) -> f64 {
+        power_of_two(((self.processor_loss - STARVED_FROM_LOSS) / HALVING_LOSS).clamp(0.0, STARVED_HALVINGS_MAX))
     }
 }
 
 /// What 1 grows to in `time`, if it doubles `every` so long.
 fn doubled(time: Duration, every: Duration) -> f64 {
     const DOUBLINGS_MAX: f64 = 30.0;
-    let doublings = time.div_duration_f64(every).min(DOUBLINGS_MAX);
-    // Straight lines between the powers of two, since `exp2` may differ between machines and a seed must repeat.
-    f64::from(1 << doublings as u32) * (1.0 + doublings.fract())
+    power_of_two(time.div_duration_f64(every).min(DOUBLINGS_MAX))
+}
+
+/// With straight lines between the whole powers, since `exp2` may differ between machines and a seed must repeat.
+fn power_of_two(exponent: f64) -> f64 {
+    f64::from(1 << exponent as u32) * (1.0 + exponent.fract())
 }
 
 #[cfg(test)]
@@ -156,6 +175,19 @@ mod tests {
             share(&policy, 4, Chore::Rebuild)
         });
         assert_eq!(shares, [0.5, 0.2]);
+    }
+
+    #[test]
+    fn a_starved_worker_puts_off_its_checkpoint_and_its_compactions_but_not_for_ever_and_not_its_standbys() {
+        let shares_at = |seconds, processor_loss| {
+            let mut policy = Policy { processor_loss, ..Policy::default() };
+            policy.on_tick(Time::ZERO, Tick::ZERO, queued(5000));
+            policy.checkpointing_since = Some(Time::ZERO);
+            Chore::ALL.map(|chore| share(&policy, seconds, chore))
+        };
+        assert_eq!([0.0, 0.3].map(|loss| shares_at(0, loss)), [[0.1, 0.025, 0.1]; 2]);
+        assert_eq!([0.7, 1.0].map(|loss| shares_at(0, loss)), [[0.1, 0.025 / 16.0, 0.1 / 16.0]; 2]);
+        assert_eq!(shares_at(60, 1.0), [0.1, 0.5, 0.5]);
     }
 
     #[test]

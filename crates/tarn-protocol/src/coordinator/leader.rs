@@ -91,7 +91,7 @@ impl Coordinator {
         // Only the leader is sent hearings, so a new one does not know at once who is cut off from a store.
         let has_hearings = now >= self.election.leader_seen_at + self.health.policy.witness_wait;
         self.available(now)
-            .filter(move |member| has_hearings && is_new(member.id) && !self.health.is_still_lossy(member.id))
+            .filter(move |member| has_hearings && is_new(member.id) && !self.health.is_still_lossy(now, member.id))
     }
 
     /// Plans wait for the open cut, but that may wait for a full disk, which only new members can relieve.

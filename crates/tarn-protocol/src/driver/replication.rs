@@ -1,6 +1,6 @@
 //! The [`Replication`] part of a [`Driver`](super::Driver).
 
-use crate::{Role, Tick, WorkerId};
+use crate::{Halt, Role, Tick, WorkerId};
 use bytes::Bytes;
 
 /// Keeping a standby's state in step with its primary's, and passing a state from one role to the next.
@@ -16,7 +16,7 @@ pub trait Replication {
     fn demote(&mut self, primary: Role, standby: Role);
 
     /// Rule 5: records a cut. Changes since the last one are only given if they are `wanted`. An error stops the job.
-    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String>;
+    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, Halt>;
 
     /// The first chunks of the next cut's changes, if it would rather not keep them until then.
     fn early_changes(&mut self, primary: Role) -> Vec<Bytes>;

@@ -1,6 +1,6 @@
 //! The [`Stepping`] part of a [`Driver`](super::Driver).
 
-use crate::{Record, Reliance, Role, TaskId, Tick, Watermark, Watermarks};
+use crate::{Halt, Record, Reliance, Role, TaskId, Tick, Watermark, Watermarks};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ pub trait Stepping {
     fn release_calls(&mut self, primary: Role, settled: Tick);
 
     /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
-    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String>;
+    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, Halt>;
 
     /// Whether any later task ever waits for this one's watermarks. It is asked before the task has started.
     fn has_watermarks(&self, task: TaskId) -> bool;
@@ -65,7 +65,7 @@ pub trait Stepping {
     fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String;
 
     /// Rule 12: compares what a step [kept](StepResult::kept) with what its replay has. An error stops the job.
-    fn check_state(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> Result<(), String>;
+    fn check_state(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> Result<(), Halt>;
 }
 
 /// What a live step is chosen from, beside what the driver knows.

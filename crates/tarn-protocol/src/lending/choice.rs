@@ -4,7 +4,7 @@ use crate::{Assignment, Member, TaskId, WorkerId};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-fn other_primary(assignment: &Assignment, me: WorkerId, task: TaskId) -> Option<WorkerId> {
+pub(super) fn other_primary(assignment: &Assignment, me: WorkerId, task: TaskId) -> Option<WorkerId> {
     assignment.tasks.get(task.index()).map(|placement| placement.primary).filter(|primary| *primary != me)
 }
 

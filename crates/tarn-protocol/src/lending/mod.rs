@@ -5,11 +5,13 @@
 //! files never change, and the borrower checks every block. So safety depends on nothing here. See `journal/lenders.md`.
 //!
 //! A lender is given its next piece when it has fetched one. So a slow one gets few, and shares need no planning.
+//! The pieces that reads are waiting for go first.
 
 mod choice;
 mod pieces;
+mod stores;
 
-pub use pieces::{Coverage, OVERLAP_BYTES, PIECE_BYTES, Piece};
+pub use pieces::{Coverage, OVERLAP_BYTES, PIECE_BYTES, Piece, StoredFile};
 
 use crate::{Assignment, TaskId, Time, WorkerId};
 use pieces::Pieces;
@@ -18,8 +20,6 @@ use std::ops::Range;
 
 /// One request does not fill a link to an object store.
 const FETCHES_PER_LENDER: usize = 4;
-/// A piece that takes longer is also given to a lender that has nothing else to fetch.
-const FETCH_PATIENCE: Time = Time::from_millis(500);
 const PING_INTERVAL: Time = Time::from_millis(500);
 /// A lender that leaves a ping unanswered for this long is given up, and others fetch its share.
 const SILENCE_MAX: Time = Time::from_secs(2);
@@ -57,7 +57,8 @@ pub struct Borrower {
 #[derive(Default)]
 struct Lender {
     is_open: bool,
-    fetching: Vec<usize>,
+    /// Each piece with when it was asked for.
+    fetching: Vec<(usize, Time)>,
     /// Whether it has had any piece or file.
     has_lent: bool,
     /// Whether it has left a read waiting, and answered none since.
@@ -69,15 +70,20 @@ struct Lender {
 }
 
 impl Borrower {
-    /// For a replica of `task` on `me`, which lacks files of these sizes.
-    pub fn new(me: WorkerId, task: TaskId, sizes_bytes: &[u64], lenders_max: usize) -> Borrower {
-        let (pieces, (lenders, rests, calls_paid_at)) = (Pieces::new(sizes_bytes), Default::default());
+    /// For a replica of `task` on `me`, which lacks these files.
+    pub fn new(me: WorkerId, task: TaskId, files: &[StoredFile], lenders_max: usize) -> Borrower {
+        let (pieces, (lenders, rests, calls_paid_at)) = (Pieces::new(files), Default::default());
         Borrower { me, task, lenders_max, pieces, lenders, rests, calls_paid_at }
     }
 
     /// The workers that can serve these bytes of a file at once.
     pub fn holders(&self, file: usize, range: &Range<u64>) -> impl Iterator<Item = WorkerId> {
         self.pieces.holders(file, range).filter(|worker| !self.lenders[worker].is_late)
+    }
+
+    /// A read needs these bytes of a file. If nobody has them or is fetching them, they go before what no read needs.
+    pub fn on_wanted(&mut self, file: usize, range: &Range<u64>) {
+        self.pieces.want(file, range);
     }
 
     /// How many workers have something for it.
@@ -110,10 +116,10 @@ impl Borrower {
     }
 
     /// It can serve the piece of this number.
-    pub fn on_fetched(&mut self, worker: WorkerId, piece: usize) {
-        if let Some(lender) = self.end_fetch(worker, piece) {
+    pub fn on_fetched(&mut self, now: Time, worker: WorkerId, piece: usize) {
+        if let Some((lender, asked_at)) = self.end_fetch(worker, piece) {
             lender.has_lent = true;
-            self.pieces.add_holder(piece, worker);
+            self.pieces.add_holder(piece, worker, now.saturating_sub(asked_at));
         }
     }
 
@@ -148,7 +154,7 @@ impl Borrower {
     pub fn poll(&mut self, now: Time, assignment: &Assignment) -> Vec<Action> {
         let mut actions = Vec::new();
         self.watch(now, assignment, &mut actions);
-        self.deal(now, &mut actions);
+        self.deal(now, choice::other_primary(assignment, self.me, self.task).is_none(), &mut actions);
         let is_covered = !self.pieces.has_unasked() && self.overdue_piece(now).is_none();
         let (rests, is_idle) = (&self.rests, |it: &Lender| it.is_open && !it.has_lent && it.fetching.is_empty());
         let is_done = is_covered && self.lenders.values().all(|lender| lender.fetching.is_empty());
@@ -177,23 +183,26 @@ impl Borrower {
     }
 
     /// In rounds, so that few pieces still go to many lenders.
-    fn deal(&mut self, now: Time, actions: &mut Vec<Action>) {
+    fn deal(&mut self, now: Time, is_primary: bool, actions: &mut Vec<Action>) {
+        let fetches_max = FETCHES_PER_LENDER * self.lenders.values().filter(|it| it.is_open && !it.is_lost).count();
         for round in 0..FETCHES_PER_LENDER {
             let is_due = |(worker, it): &(&WorkerId, &Lender)| {
                 it.is_open && !it.is_lost && it.fetching.len() == round && !is_resting(&self.rests, **worker, now)
             };
             for worker in Vec::from_iter(self.lenders.iter().filter(is_due).map(|(worker, _)| *worker)) {
                 let overdue = |borrower: &Borrower| borrower.overdue_piece(now).filter(|_| round == 0);
-                let Some(piece) = self.pieces.next_unasked().or_else(|| overdue(self)) else { return };
-                self.lenders.get_mut(&worker).expect("it has just been found").fetching.push(piece);
+                let Some(piece) = self.pieces.next_unasked(fetches_max, is_primary).or_else(|| overdue(self)) else {
+                    return;
+                };
+                self.lenders.get_mut(&worker).expect("it has just been found").fetching.push((piece, now));
                 actions.push(Action::Fetch(worker, self.pieces.begin_fetch(piece, now)));
             }
         }
     }
 
     fn overdue_piece(&self, now: Time) -> Option<usize> {
-        let mut fetching = self.lenders.values().flat_map(|lender| lender.fetching.iter().copied());
-        fetching.find(|piece| self.pieces.awaited_since(*piece).is_some_and(|at| now >= at + FETCH_PATIENCE))
+        let mut fetching = self.lenders.values().flat_map(|lender| &lender.fetching).map(|(piece, _)| *piece);
+        fetching.find(|piece| self.pieces.is_overdue(*piece, now))
     }
 
     fn call(&mut self, now: Time, assignment: &Assignment, actions: &mut Vec<Action>) {
@@ -213,18 +222,18 @@ impl Borrower {
         }
     }
 
-    fn end_fetch(&mut self, worker: WorkerId, piece: usize) -> Option<&mut Lender> {
+    fn end_fetch(&mut self, worker: WorkerId, piece: usize) -> Option<(&mut Lender, Time)> {
         let lender = lender_of(&mut self.lenders, worker)?;
-        lender.fetching.swap_remove(lender.fetching.iter().position(|it| *it == piece)?);
+        let (_, asked_at) = lender.fetching.swap_remove(lender.fetching.iter().position(|it| it.0 == piece)?);
         self.pieces.end_fetch(piece);
-        Some(lender)
+        Some((lender, asked_at))
     }
 
     fn give_up(&mut self, worker: WorkerId, until: Time) {
         self.rest(worker, until);
         let Some(lender) = lender_of(&mut self.lenders, worker) else { return };
         (lender.is_lost, lender.has_lent) = (true, false);
-        lender.fetching.drain(..).for_each(|piece| self.pieces.end_fetch(piece));
+        lender.fetching.drain(..).for_each(|(piece, _)| self.pieces.end_fetch(piece));
         self.pieces.forget(worker, 0..usize::MAX);
     }
 

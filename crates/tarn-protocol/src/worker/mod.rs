@@ -29,7 +29,8 @@ use crate::message::{Beat, Body, DiskWait, Message, Order, ProgressReport, Repor
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, Tick, Time, Topology, TraceEvent, Watermarks, WorkerId,
+    Config, CoordinatorId, Halt, Lag, Record, Role, Safeguard, Stamp, Tick, Time, Topology, TraceEvent, Watermarks,
+    WorkerId,
 };
 use departure::Departure;
 use gate::Gate;
@@ -192,10 +193,10 @@ impl Worker {
     }
 
     /// Asks for the job to be stopped, because something that `primary` cannot do without is gone.
-    pub fn halt(&mut self, primary: Role, mut reason: String) {
+    pub fn halt(&mut self, primary: Role, mut reason: Halt) {
         // It goes into the control store's record, and may quote a record of any size.
         const REASON_BYTES_MAX: usize = 8 << 10;
-        reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
+        reason.message.truncate(reason.message.floor_char_boundary(REASON_BYTES_MAX));
         let role_state = self.roles.0.get_mut(&primary.task).filter(|role_state| role_state.role() == primary);
         if let Some(role_state @ (RoleState::Restoring(_) | RoleState::Surveying(_) | RoleState::Primary(_))) =
             role_state
@@ -207,6 +208,11 @@ impl Worker {
     /// Takes what its next reports should say of its disk.
     pub fn on_disk_wait(&mut self, disk: DiskWait) {
         self.disk = disk;
+    }
+
+    /// Takes the share of its time that it has lately wanted a core and had none. Background work gives way to that.
+    pub fn on_processor_loss(&mut self, share: f64) {
+        self.background.processor_loss = share;
     }
 
     /// Whether input is queueing anywhere in the job. Meanwhile the disk should be tried twice in each silence, so that the
@@ -549,7 +555,7 @@ impl Worker {
             (Some(RoleState::Standby(standby)), Body::ToStandby(message)) => {
                 if let Err(reason) = standby.handle(cx, message) {
                     let role = standby.role;
-                    self.roles.0.insert(role.task, RoleState::Halted(role, reason));
+                    self.roles.0.insert(role.task, RoleState::Halted(role, reason.into()));
                 }
             }
             (Some(RoleState::Primary(primary)), body) => primary.handle(cx, sender, task_message.from, body),

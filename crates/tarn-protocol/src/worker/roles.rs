@@ -3,7 +3,7 @@
 use crate::replica::Cx;
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::standby::Standby;
-use crate::{JobPhase, Role, TaskId, TraceEvent};
+use crate::{Halt, JobPhase, Role, TaskId, TraceEvent};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ pub(super) enum RoleState {
     /// Promoted without the cut that the assignment names. Only a rollback can help.
     Stranded(Role),
     /// One that has found a reason to stop the job. The reason ends with the role, so a zombie's never counts.
-    Halted(Role, String),
+    Halted(Role, Halt),
 }
 
 impl RoleState {
@@ -37,7 +37,7 @@ impl RoleState {
     }
 
     /// What follows a survey that has just begun, or has taken a page.
-    pub fn after(cx: &mut Cx, role: Role, survey: Result<Survey, String>) -> RoleState {
+    pub fn after(cx: &mut Cx, role: Role, survey: Result<Survey, Halt>) -> RoleState {
         let go_on = |mut survey: Survey| match survey.ask(cx) {
             true => Ok(RoleState::Surveying(survey.into())),
             false => Primary::roll_back(cx, survey).map(|primary| RoleState::Primary(primary.into())),

@@ -7,7 +7,7 @@
 
 use crate::replica::Cx;
 use crate::replica::primary::Primary;
-use crate::{Config, TaskId, Time};
+use crate::{Config, Halt, TaskId, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Turns {
     }
 
     /// Polls a primary, which steps only if it is its turn. Returns whether another round would find work at once.
-    pub fn poll(&mut self, primary: &mut Primary, cx: &mut Cx) -> Result<bool, String> {
+    pub fn poll(&mut self, primary: &mut Primary, cx: &mut Cx) -> Result<bool, Halt> {
         let task = primary.role.task;
         if !cx.driver.has_time() {
             self.next_first.get_or_insert(task);

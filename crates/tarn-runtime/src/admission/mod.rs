@@ -4,6 +4,7 @@
 //! its own logic. Each new leader stores its identity in the control record. A coordinator that conflicts with the
 //! record may stay only if nothing is left of the job that wrote it. `journal/joining.md` has the reasons.
 
+mod first_start;
 pub(crate) mod home;
 mod identity;
 pub mod import;
@@ -19,6 +20,7 @@ pub use identity::Arguments;
 pub use identity::{Build, Identity, own_code_of};
 pub use probe::{answer_claim_check, answer_probe};
 pub use stores::{Store, StoreCheck, answer_store_check};
+pub use succession::refuse_return_in_upgrade;
 
 use crate::job::Job;
 use crate::migration;
@@ -119,10 +121,10 @@ fn name_is_taken(kind: &str, name: &str, address: &str) -> Refusal {
 }
 
 pub async fn read_record(job: &Job) -> Result<Record, Refusal> {
-    persist("reach the control store", || job.preview_record()).await.map_err(Refusal)
+    persist("reach the control store", || job.preview_record()).await.map_err(Refusal::from)
 }
 
 async fn read_notices(job: &Job) -> Result<Vec<Notice>, Refusal> {
-    let notices = persist("reach the control store", || job.control.notices()).await.map_err(Refusal)?;
+    let notices = persist("reach the control store", || job.control.notices()).await.map_err(Refusal::from)?;
     Ok(Notice::decode_all(&notices))
 }

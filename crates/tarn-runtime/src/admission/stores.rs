@@ -31,11 +31,13 @@ use tarn_connectors::transport::Socket;
 use tarn_connectors::{ClaimStore, Error};
 use tarn_protocol::{CoordinatorId, Record};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The time between checks in the background, at first and at the most.
 const RECHECK_INTERVALS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
 pub(super) const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
+/// In silences: by when a job that has started has its marker among the checkpoints.
+const MARKER_SILENCES: u32 = 30;
 const OUTPUTS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A store that all of a job's processes must share. They share the control store, or would not have met.
@@ -126,12 +128,18 @@ impl StoreCheck {
     pub async fn require_before_upgrade(&self, job: &Job, record: &Record) -> Result<(), Refusal> {
         let unknown = |error| Refusal(format!("cannot check that it has the running job's stores: {error:#}"));
         let instance = &self.instance(job, record.assignment.instance).map_err(unknown)?;
+        // The leader writes the checkpoints' marker only when a worker asks, which may be just after the job has started.
+        let is_young = record.progress.checkpoints == 0 && !record.progress.has_ended();
+        let marked_by = Instant::now() + if is_young { job.settings.silence * MARKER_SILENCES } else { Duration::ZERO };
         // Tables may be new in this version, and are checked once it runs.
         for store in [Store::Streams, Store::Checkpoints].into_iter().filter(|_| record.progress.started) {
             let mut backoff = Backoff::new("check that it has the running job's stores");
             loop {
                 match store.has_job(job, instance).await {
                     Ok(true) => break,
+                    Ok(false) if store == Store::Checkpoints && Instant::now() < marked_by => {
+                        sleep(RECHECK_INTERVALS[0]).await
+                    }
                     Ok(false) => return Err(store.refusal(job, "the running job")),
                     Err(error) => backoff.wait(error).await,
                 }

@@ -5,6 +5,7 @@
 //! for which an upgrade has stopped it.
 
 use super::conflict;
+use super::upgrade::is_other;
 use crate::job::Job;
 use crate::refusal::Refusal;
 use tarn_protocol::{JobPhase, Record};
@@ -59,6 +60,23 @@ pub(super) fn refuse_return_after_crash(job: &Job, record: &Record) -> Result<()
     Err(Refusal(
         "another version of the job has replaced this one, and has not been stopped; start that one. To go back to this \
          binary and these arguments, add --downgrade"
+            .into(),
+    ))
+}
+
+/// Refuses a coordinator of a former version while the heir of an upgrade is taking on its state. The stopping point still
+/// stands then, so that coordinator could go on from it, even if only its parallelism is another.
+pub fn refuse_return_in_upgrade(job: &Job, record: &Record) -> Result<(), Refusal> {
+    let (Record { assignment, progress, .. }, settings) = (record, &job.settings);
+    let is_upgrading = progress.phase == JobPhase::Reshaping && progress.heir.is_some() && !progress.has_ended();
+    let is_former = is_other(job, record) && assignment.versions.contains(&job.build().version());
+    // One with `--upgrade` has waited for its turn, and a launcher goes back only on purpose.
+    if !is_upgrading || !is_former || settings.upgrade || settings.exit_with_stdin || settings.start.downgrade {
+        return Ok(());
+    }
+    Err(Refusal(
+        "an upgrade has replaced this version of the job, so do not restart this process. To undo the upgrade, end the \
+         new processes, and start this one with --downgrade"
             .into(),
     ))
 }

@@ -13,10 +13,10 @@ use futures::stream::FuturesUnordered;
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_connectors::retry::persist;
-use tarn_connectors::{Error, InputPosition, may_lack_deletions, vet_changelog};
+use tarn_connectors::{Error, InputPosition, vet_changelog};
 use tarn_plan::program::Plan;
 use tarn_plan::task_meta::TaskMeta;
-use tarn_protocol::{Record, VertexId, meta_of_part};
+use tarn_protocol::{Cause, Halt, Record, VertexId, meta_of_part};
 
 /// A store that is away must not keep a coordinator from starting.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -35,7 +35,7 @@ pub async fn vet(job: &Job, record: &Record) -> Result<Option<Reload>, Refusal> 
     let Some(why) = stale.values().next() else { return Ok(None) };
     let reload = Reload::of(job, record, stale.keys(), why);
     let look = || reload.find_obstacle(job, &instance, record, &former);
-    match persist("see whether a table can be loaded again", look).await.map_err(Refusal)? {
+    match persist("see whether a table can be loaded again", look).await.map_err(Refusal::from)? {
         None => Ok(Some(reload)),
         Some(obstacle) => Err(Refusal(format!(
             "{why}. Tarn does not load the table again by itself, since {obstacle}. The job has not gone on. {}",
@@ -78,7 +78,7 @@ pub(crate) async fn find_missed(
         positions.iter().map(|(number, at)| vet_changelog(input, stream, *number, *at, now_ms)),
     );
     match looks.try_collect().await {
-        Err(Error::Fatal(why)) if why.starts_with(&may_lack_deletions(stream)) => Ok(Some(why)),
+        Err(Error::Fatal(Halt { cause: Cause::MissedDeletions(_), message })) => Ok(Some(message)),
         vetted => vetted.map(|()| None),
     }
 }

@@ -45,7 +45,7 @@ async fn read(job: &Job, instance: &Instance, record: &Record) -> Result<(u64, O
     if stored.version == 0 {
         return Ok((0, None));
     }
-    let damaged = |why| Error::Fatal(format!("the control store's list of the outputs' ends is damaged: {why}"));
+    let damaged = |why| Error::fatal(format!("the control store's list of the outputs' ends is damaged: {why}"));
     let (generation, ends): (Epoch, _) = serde_json::from_slice(&stored.progress).map_err(damaged)?;
     Ok((stored.version, (Some(generation) >= given_up_before(record)).then_some(ends)))
 }

@@ -15,7 +15,7 @@ use tarn_connectors::retry::persist;
 use tarn_connectors::{ControlStore, Error, Position};
 use tarn_plan::program::Plan;
 use tarn_plan::savepoint::TableSink;
-use tarn_protocol::{Epoch, JobPhase, Record, Role, STORE_LOSS, TaskId, Tick, uncommitted_in_part};
+use tarn_protocol::{Epoch, Halt, JobPhase, Record, Role, TaskId, Tick, uncommitted_in_part};
 
 /// Each call about a table takes one of the database's connections.
 const CALLS_AT_ONCE: usize = 32;
@@ -47,7 +47,7 @@ pub enum Lacking {
 }
 
 /// Fails if a store has lost output of an earlier version. It fences the former sinks, so the output must be claimed.
-pub async fn check(job: &Job, instance: &Instance, record: &Record) -> Result<(), String> {
+pub async fn check(job: &Job, instance: &Instance, record: &Record) -> Result<(), Halt> {
     let check = || async {
         let (version, stored) = FormerSinks::read(job, instance).await?;
         let mut former = stored.clone().updated(instance, record).await.map_err(sort)?;
@@ -100,7 +100,7 @@ pub async fn check_inherited(
 }
 
 fn lost(lacking: &str) -> Error {
-    Error::Fatal(format!("{STORE_LOSS}: what an earlier version of the job wrote to {lacking}"))
+    Error::Fatal(Halt::store_loss(format!("what an earlier version of the job wrote to {lacking}")))
 }
 
 /// The outputs for which [`check`] would fail.
@@ -126,7 +126,7 @@ impl FormerSinks {
     /// With the version at which they are stored.
     async fn read(job: &Job, instance: &Instance) -> tarn_connectors::Result<(u64, FormerSinks)> {
         let stored = store(job, instance).read().await?;
-        let damaged = |why| Error::Fatal(format!("the control store's list of former sinks is damaged: {why}"));
+        let damaged = |why| Error::fatal(format!("the control store's list of former sinks is damaged: {why}"));
         match stored.version {
             0 => Ok((0, FormerSinks::default())),
             version => Ok((version, postcard::from_bytes(&stored.progress).map_err(damaged)?)),

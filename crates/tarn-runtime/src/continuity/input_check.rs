@@ -10,7 +10,7 @@ use tarn_connectors::Error;
 use tarn_connectors::retry::persist;
 use tarn_plan::program::Plan;
 use tarn_plan::task_meta::TaskMeta;
-use tarn_protocol::{CutBack, JobPhase, Record, STORE_LOSS, TaskId, Tick, VertexId, meta_of_part};
+use tarn_protocol::{CutBack, Halt, JobPhase, Record, TaskId, Tick, VertexId, meta_of_part};
 
 /// How far the checkpoint has read one stream.
 #[derive(Default)]
@@ -22,7 +22,7 @@ struct Furthest {
 }
 
 /// Tells the log where the job goes on from, and fails if the log never reached that.
-pub async fn resume(job: &Job, instance: &Instance, record: &Record) -> Result<(), String> {
+pub async fn resume(job: &Job, instance: &Instance, record: &Record) -> Result<(), Halt> {
     let read = || async { furthest(job, instance, record).await.map_err(sort) };
     for (stream, Furthest { offsets, lacks_part }) in persist("read a checkpoint", read).await? {
         // That task is about to fail the job, and its part may then be put back.
@@ -31,7 +31,7 @@ pub async fn resume(job: &Job, instance: &Instance, record: &Record) -> Result<(
         }
         let offsets = Vec::from_iter(offsets);
         let resumed = persist("find the job's place in its input", || instance.stores.input.resume(&stream, &offsets));
-        resumed.await.map_err(|why| format!("{STORE_LOSS}: {why}"))?;
+        resumed.await.map_err(Halt::store_loss)?;
     }
     Ok(())
 }
@@ -93,7 +93,7 @@ pub fn sort(error: anyhow::Error) -> Error {
     match (error.downcast_ref(), error.downcast_ref::<Error>()) {
         (Some(tarn_state::Error::Unavailable(_)), _) => Error::Unavailable(error.to_string()),
         (_, Some(error)) => error.clone(),
-        _ => Error::Fatal(format!("{error:#}")),
+        _ => Error::fatal(format!("{error:#}")),
     }
 }
 

@@ -136,7 +136,7 @@ impl Reload {
 
     /// Call it once the job is in this build's format. Any number of coordinators may do so at once.
     pub async fn carry_out(&self, job: &Job) -> std::result::Result<(), Refusal> {
-        while !persist("store the job's record", || self.strike_from_plan(job)).await.map_err(Refusal)? {}
+        while !persist("store the job's record", || self.strike_from_plan(job)).await.map_err(Refusal::from)? {}
         tracing::warn!("{}. So {:?} will be loaded again, before anything is joined", self.why, self.tables);
         Ok(())
     }

@@ -278,7 +278,7 @@ impl Shared {
                     backoff.reset();
                     batch.inspect(|batch| self.deliver(batch));
                 }
-                Err(Error::Fatal(why)) => return why,
+                Err(Error::Fatal(halt)) => return halt.message,
                 Err(error) => backoff.wait(error).await,
             }
         }

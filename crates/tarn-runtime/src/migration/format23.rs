@@ -2,7 +2,7 @@
 
 use super::format26::Placement;
 use serde::Deserialize;
-use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, JobPhase, Member, Tick, Waiver, WorkerId};
+use tarn_protocol::{Cause, Claim, CoordinatorId, Epoch, Grid, Halt, JobPhase, Member, Tick, Waiver, WorkerId};
 
 /// The first half of the control record.
 #[derive(Deserialize)]
@@ -91,7 +91,7 @@ impl From<Progress> for tarn_protocol::Progress {
             started: old.started,
             claimed: old.claimed,
             none_final_from: old.none_final_from,
-            halt: old.halt,
+            halt: old.halt.map(|message| Halt::new(Cause::Unrecorded, message)),
             phase: old.phase,
             skips_verification: old.skips_verification,
             cancelled: old.cancelled,

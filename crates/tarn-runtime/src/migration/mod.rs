@@ -23,6 +23,7 @@ mod format23;
 mod format24;
 mod format25;
 mod format26;
+pub(crate) mod halts;
 mod tables;
 
 use crate::admission::import;
@@ -34,7 +35,7 @@ use serde_json::{Map, Value};
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Result, Stored};
 use tarn_plan::release::Release;
-use tarn_protocol::{Assignment, CoordinatorId, JobPhase, Progress, Record, STORE_LOSS, unrestorable_task, wire};
+use tarn_protocol::{Assignment, Cause, CoordinatorId, Halt, JobPhase, Progress, Record, wire};
 
 /// The oldest stored format that can be migrated.
 pub(crate) const OLDEST_FORMAT: u32 = 19;
@@ -75,7 +76,7 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         24 | 25 => wire::decode::<format25::Progress>(packed.progress)?.into(),
         _ => wire::decode(packed.progress)?,
     };
-    Ok((assignment, progress))
+    Ok((assignment, halts::with_cause(progress)))
 }
 
 /// Refuses a [previewed](preview) record of an earlier format, unless its job has stopped.
@@ -97,18 +98,23 @@ pub(crate) fn require_stop(record: &Record) -> Result<(), Refusal> {
     )))
 }
 
-/// The reason for which a reshaping from `former_job` halts. A damaged task is usually given up by the code that was stopped,
-/// but an earlier release cannot come back. So its damage counts as a store's loss, which may be waived while reshaping.
-pub fn reason_to_halt(former_job: &str, reason: String) -> String {
+/// Why a reshaping from `former_job` halts. A damaged task is usually given up by the code that was stopped, but an earlier
+/// release cannot come back.
+pub fn reason_to_halt(former_job: &str, halt: Halt) -> Halt {
     let is_migrated = serde_json::from_str::<Value>(former_job).is_ok_and(|plan| plan.get(MARK).is_some());
-    if is_migrated && unrestorable_task(&reason).is_some() { format!("{STORE_LOSS}: {reason}") } else { reason }
+    match halt.cause {
+        Cause::Unrestorable(task) if is_migrated => {
+            Halt { cause: Cause::UnrestorableAfterMigration(task), ..Halt::store_loss(halt) }
+        }
+        _ => halt,
+    }
 }
 
 /// Returns once the job is in this build's format. Call it only when the job's former processes have gone, or are being
 /// dismissed.
 pub async fn migrate(job: &Job) -> Result<(), Refusal> {
     loop {
-        let stored = persist("reach the control store", || job.control.read()).await.map_err(Refusal)?;
+        let stored = persist("reach the control store", || job.control.read()).await.map_err(Refusal::from)?;
         let refuse = |error: Error| Refusal(error.to_string());
         let Some(Packed { format, .. }) = Packed::of(&stored).map_err(refuse)?.filter(is_migratable) else {
             return Ok(());
@@ -116,7 +122,7 @@ pub async fn migrate(job: &Job) -> Result<(), Refusal> {
         let record = preview(&stored).map_err(refuse)?;
         job.check_against(&record)?;
         job.store_check.require_before_upgrade(job, &record).await?;
-        if persist("migrate the job", || attempt(job, &record, format)).await.map_err(Refusal)? {
+        if persist("migrate the job", || attempt(job, &record, format)).await.map_err(Refusal::from)? {
             tracing::info!("migrated the job from stored format {format} to {}", Release::this().stored_format);
         }
     }
@@ -126,7 +132,7 @@ pub async fn migrate(job: &Job) -> Result<(), Refusal> {
 /// `record`. Storing that commits the migration.
 pub(crate) async fn prepare_to_replace(job: &Job, record: &Record) -> Result<()> {
     if Packed::of(&job.control.read().await?)?.is_some_and(|packed| is_migratable(&packed)) {
-        require_stop(record).map_err(|refusal| Error::Fatal(refusal.0))?;
+        require_stop(record).map_err(|refusal| Error::fatal(refusal.0))?;
         // If the job has moved on, the record cannot be stored.
         prepare_stores(job, record).await?;
     }
@@ -150,7 +156,7 @@ async fn attempt(job: &Job, record: &Record, format: u32) -> Result<bool> {
 
 /// Empties the ledger, whose entries a later rollback could not decode. Returns false if the job has moved on.
 async fn prepare_stores(job: &Job, record: &Record) -> Result<bool> {
-    let instance = job.instance_of(&record.assignment).map_err(|error| Error::Fatal(format!("{error:#}")))?;
+    let instance = job.instance_of(&record.assignment).map_err(|error| Error::fatal(format!("{error:#}")))?;
     let mark = instance.stores.ledger.mark().await?;
     // Whoever resumes the job changes its record and claims its output before any task takes a step. If neither has
     // happened by now, the stopping point covers every entry before the mark.

@@ -9,7 +9,7 @@ pub(super) async fn require_readable(checkpoints: &SpreadCheckpoints, record: &R
     let Some(lack) = tarn_state::LACK_OF_ROCKSDB.filter(|_| tick != Tick::ZERO) else { return Ok(()) };
     for task in (0..record.assignment.tasks.len() as u32).map(TaskId) {
         match checkpoints.of(task).part(task, tick).await {
-            Ok(part) if part.needs_rocksdb() => return Err(Error::Fatal(format!("{lack}. Nothing has been changed"))),
+            Ok(part) if part.needs_rocksdb() => return Err(Error::fatal(format!("{lack}. Nothing has been changed"))),
             Err(tarn_state::Error::Unavailable(reason)) => return Err(Error::Unavailable(reason)),
             // The restore reports a damaged part, together with the ways to go on.
             Ok(_) | Err(_) => {}

@@ -41,6 +41,49 @@ fn formats_that_are_too_old_or_too_new_are_refused() {
     assert!(refusal(wire::STORED_FORMAT + 1).contains("cannot go back"));
 }
 
+fn present(progress: &Progress) -> Stored {
+    let assignment = stored_record::encode_assignment(&Assignment::default());
+    Stored { version: 1, assignment, progress: wire::encode(progress) }
+}
+
+#[test]
+fn a_failure_that_was_stored_as_words_alone_may_be_waived_as_before() {
+    let task = tarn_protocol::TaskId(12);
+    for (message, cause, may_waive_while_reshaping) in [
+        ("a store has lost what it had confirmed: topic \"a\" has been deleted", Cause::StoreLoss, true),
+        ("cannot restore the state of task 12: a file is missing", Cause::Unrestorable(task), false),
+        (
+            "a store has lost what it had confirmed: cannot restore the state of task 12: a file is missing",
+            Cause::UnrestorableAfterMigration(task),
+            true,
+        ),
+        ("the ledger has lost decisions that it confirmed: task 3 consumed more", Cause::LedgerLoss, false),
+        (
+            "the job may have missed deletions in input \"cards\": partition 0 changed leaders",
+            Cause::MissedDeletions("cards".into()),
+            false,
+        ),
+        ("stage \"a\" failed: cannot restore the state of task 12: so says a record", Cause::Stage, false),
+        ("stage \"a\" is not repeatable", Cause::Other, false),
+    ] {
+        let halt = Some(Halt::new(Cause::Unrecorded, message));
+        let progress = Progress { halt, started: true, phase: JobPhase::Reshaping, ..Progress::default() };
+        for record in
+            [stored_record::decode(&present(&progress)).unwrap(), preview(&saved(19, "{}", &progress)).unwrap()]
+        {
+            assert_eq!(record.progress.halt, Some(Halt::new(cause.clone(), message)));
+            assert_eq!(record.progress.allows_waiver(), may_waive_while_reshaping, "{message}");
+        }
+    }
+}
+
+#[test]
+fn a_stored_cause_counts_and_the_words_beside_it_do_not() {
+    let halt = Some(Halt::from("a store has lost what it had confirmed: so says a record"));
+    let progress = Progress { halt, ..Progress::default() };
+    assert_eq!(stored_record::decode(&present(&progress)).unwrap().progress.halt, progress.halt);
+}
+
 mod fuzz {
     use super::*;
 

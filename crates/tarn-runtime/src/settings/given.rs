@@ -25,9 +25,9 @@ impl Given {
         let given = self.clone().with_file()?;
         let mut settings = parse(&given.values)?;
         if !given.has("tick-interval") {
-            // Each tick costs every worker a ledger write and a commit, and the stores serve them all.
+            // Each tick costs every worker a ledger write and a commit, and the stores serve them all. See `journal/tick-at-width.md`.
             let for_size = (Duration::from_micros(500) * settings.workers.min(50))
-                .max(Duration::from_micros(50) * settings.workers.min(600));
+                .max(Duration::from_micros(80) * settings.workers.min(500));
             settings.tick_interval = settings.tick_interval.max(for_size.min(settings.silence / 8));
         }
         if !given.has("memory") {

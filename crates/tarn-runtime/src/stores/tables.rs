@@ -43,7 +43,7 @@ fn tables_by_task(plan: &Plan) -> BTreeMap<TaskId, Table> {
 
 /// Fails as the job would when it claims its tables.
 pub(crate) async fn rehearse_claim(job: &Job, instance: &Instance) -> tarn_connectors::Result<()> {
-    let server = postgres_server(&job.settings, &job.plan).map_err(|error| Error::Fatal(format!("{error:#}")))?;
+    let server = postgres_server(&job.settings, &job.plan).map_err(|error| Error::fatal(format!("{error:#}")))?;
     let Some(server) = server else { return Ok(()) };
     let (tables, sets_aside) = (tables_by_task(&job.plan), job.program.has_dead_letters());
     let (generation, sinks) = (instance.generation, tasks_by_sink(&job.plan));
@@ -59,7 +59,7 @@ pub(crate) async fn has_job(settings: &Settings, plan: &Plan, instance: u64) -> 
 
 /// Takes the job's tables from this instance of it.
 pub(crate) async fn retire(job: &Job, instance: u64) -> tarn_connectors::Result<()> {
-    let server = postgres_server(&job.settings, &job.plan).map_err(|error| Error::Fatal(format!("{error:#}")))?;
+    let server = postgres_server(&job.settings, &job.plan).map_err(|error| Error::fatal(format!("{error:#}")))?;
     let Some(server) = server else { return Ok(()) };
     server.retire(instance).await
 }

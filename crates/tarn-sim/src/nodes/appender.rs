@@ -2,10 +2,11 @@
 
 use crate::Moment;
 use crate::job::{self, Trail};
-use crate::world::partitions::{Answer, Batch, Content, Found, Write};
+use crate::world::partitions::{Answer, Batch, Content, Found, Inherited, STAND_IN_RECORDS, Write};
 use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
 use bytes::Bytes;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 use tarn_protocol::append::{self, Cursor, Policy, Request};
 use tarn_protocol::worker::{Commit, Event};
@@ -24,9 +25,9 @@ pub(crate) struct Appender {
     pub writer: u64,
     generation: Epoch,
     pub machine: append::Appender<u32, u64, Vec<Trail>>,
-    /// Each partition's last batch, with how many it has been sent, and the same count of bookmarks.
-    batches: BTreeMap<u32, (u64, Batch)>,
-    bookmarks_sent: u64,
+    next: Inherited,
+    /// Each partition's last batch, with its sequence numbers.
+    batches: BTreeMap<u32, (Range<u64>, Batch)>,
     /// Whether a refresh has been timed.
     awaits_chores: bool,
     /// How many commits and flushes it has been asked for, and whether the last is yet to be answered.
@@ -38,7 +39,7 @@ pub(crate) struct Appender {
 
 impl Appender {
     pub fn new(world: &World, me: Node, sink: Role, found: Found) -> Appender {
-        let (Found { writer, generation, bookmark: (stored_in, bookmark), wire, .. }, config) =
+        let (Found { writer, generation, bookmark: (stored_in, bookmark), wire, inherited, .. }, config) =
             (found, &world.setup.config);
         let bookmark = if stored_in == generation { bookmark } else { Default::default() };
         // Writers differ, so that some raise floors and drop partitions at every chance, and others seldom.
@@ -49,15 +50,18 @@ impl Appender {
             listed_idle: ages[(writer ^ world.setup.seed) as usize % 3],
             without: config.without,
         };
+        let given = bookmark.count;
+        let mut machine = append::Appender::new(world.now, policy, bookmark, wire, writer.is_multiple_of(5));
+        machine.is_stand_in = inherited.is_some();
         Appender {
             me,
             sink,
             writer,
             generation,
-            given: bookmark.count,
-            machine: append::Appender::new(world.now, policy, bookmark, wire, writer.is_multiple_of(5)),
+            given,
+            machine,
+            next: inherited.unwrap_or(Inherited { epoch: writer, bookmarks: 0, partitions: BTreeMap::new() }),
             batches: BTreeMap::new(),
-            bookmarks_sent: 0,
             awaits_chores: false,
             orders: 0,
             owes_answer: false,
@@ -90,7 +94,8 @@ impl Appender {
 
     pub fn flush(&mut self, world: &mut World, count: u64, closes: bool) {
         self.machine.begin_order(Tick::ZERO, 0);
-        self.end_order(world, count, 0, closes);
+        self.has_failed |= closes && self.machine.is_stand_in;
+        self.end_order(world, count, 0, closes && !self.machine.is_stand_in);
     }
 
     fn end_order(&mut self, world: &mut World, count: u64, size_bytes: usize, closes: bool) {
@@ -140,30 +145,32 @@ impl Appender {
         }
         self.machine.poll(world.now);
         while let Some(request) = self.machine.next_request() {
-            let (sequence, content) = self.number(request);
-            world.call(self.me, Call::Write(Write { sink: self.sink, writer: self.writer, sequence, content }));
+            let ((sequences, content), sink, writer) = (self.number(request), self.sink, self.writer);
+            let write = Write { sink, writer, epoch: self.next.epoch, sequences, content, stall: None };
+            world.call(self.me, Call::Write(write));
         }
         if self.machine.recorded() < self.machine.confirmed() && !std::mem::replace(&mut self.awaits_chores, true) {
             self.wake_after(world, world.setup.config.silence, CHORES);
         }
     }
 
-    /// Gives a request as the store takes it, with the sequence number by which the store knows a repeat.
-    fn number(&mut self, request: Request<u32, u64, Vec<Trail>>) -> (u64, Content) {
+    /// Gives a request as the store takes it, with the sequence numbers by which the store knows a repeat.
+    fn number(&mut self, request: Request<u32, u64, Vec<Trail>>) -> (Range<u64>, Content) {
+        let take = |next: &mut u64, count| std::mem::replace(next, *next + count)..*next;
         match request {
             Request::Append { partition, batch, wire, .. } => {
-                let sequence = self.batches.get(&partition).map_or(0, |(last, _)| last + 1);
-                self.batches.extend(batch.map(|batch| (partition, (sequence, batch))));
-                let (sequence, batch) = self.batches[&partition].clone();
-                (sequence, Content::Batch { partition, batch, wire })
+                let next = self.next.partitions.entry(partition).or_default();
+                self.batches.extend(batch.map(|batch| (partition, (take(next, batch.messages.len() as u64), batch))));
+                let (sequences, batch) = self.batches[&partition].clone();
+                (sequences, Content::Batch { partition, batch, wire })
             }
             Request::Bookmark(bookmark) => {
-                self.bookmarks_sent += 1;
-                (self.bookmarks_sent - 1, Content::Bookmark(self.generation, bookmark))
+                let records = if self.machine.is_stand_in { STAND_IN_RECORDS } else { 1 };
+                (take(&mut self.next.bookmarks, records), Content::Bookmark(self.generation, bookmark))
             }
-            Request::Locate(partitions) => (0, Content::Locate(partitions)),
-            Request::Refloor(partitions) => (0, Content::Refloor(partitions)),
-            Request::Rewire(_) => (0, Content::FindWire),
+            Request::Locate(partitions) => (0..0, Content::Locate(partitions)),
+            Request::Refloor(partitions) => (0..0, Content::Refloor(partitions)),
+            Request::Rewire(_) => (0..0, Content::FindWire),
         }
     }
 

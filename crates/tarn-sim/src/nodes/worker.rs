@@ -180,7 +180,7 @@ impl WorkerNode {
                 (Node::Coordinator(index), Cargo::Reset) => machine.on_coordinator_reset(CoordinatorId(index as u64)),
                 (from, cargo) => match driver.carry_on(from, cargo) {
                     Ok(event) => event.into_iter().for_each(|event| machine.on_event(now, &mut driver, event)),
-                    Err((primary, reason)) => machine.halt(primary, reason),
+                    Err((primary, reason)) => machine.halt(primary, reason.into()),
                 },
             }
         }

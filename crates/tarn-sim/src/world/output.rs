@@ -14,6 +14,8 @@ pub(crate) struct Output {
     pub audit: Audit,
     pub transactions: Vec<Transaction>,
     forgives_calls: bool,
+    /// From then on no batch stalls.
+    pub has_healed: bool,
     sinks: BTreeMap<TaskId, Sink>,
     /// In place of those, if there are no transactions.
     pub(super) shelves: BTreeMap<TaskId, Shelf>,

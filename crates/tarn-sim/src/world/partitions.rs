@@ -2,12 +2,14 @@
 //!
 //! A batch goes to the audit as soon as it lands. An open takes several calls, so anything can happen between them.
 //! A partition forgets its fence whenever it could have been emptied, so only a tripwire is sure to keep a late batch out.
+//! A stand-in shares its predecessor's epoch, and is kept apart from it by sequence numbers, which count messages.
 
 use super::output::Transaction;
-use super::{Call, Node, Reply, World};
+use super::{Call, Cargo, Due, Node, Packet, Reply, Store, World};
 use crate::Moment;
 use crate::job::{self, Trail};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use tarn_protocol::append::{self, Cursor};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Record, Role, Safeguard, TaskId, Tick};
@@ -16,6 +18,11 @@ use tarn_protocol::{Epoch, Record, Role, Safeguard, TaskId, Tick};
 const FORGET_PERMILLE: u32 = 500;
 /// How often an open that wrote no marker would miss the last batch.
 const UNREPLICATED_PERMILLE: u32 = 100;
+/// How often a batch stalls past the check of its wire, and how often a stand-in gives up at each step.
+const STALL_PERMILLE: u32 = 100;
+const GIVE_UP_PERMILLE: u32 = 50;
+/// How many sequence numbers a stand-in's fence takes, and each of its bookmarks. Any other bookmark takes one.
+pub(crate) const STAND_IN_RECORDS: u64 = 2;
 
 pub(crate) type Batch = append::Batch<Vec<Trail>>;
 type Bookmark = append::Bookmark<u32, u64>;
@@ -31,6 +38,16 @@ pub(crate) struct Found {
     pub wire: u64,
     /// A sink reads the control store once it has its number, and so before it has fenced anything.
     pub owner_read: Box<Record>,
+    pub inherited: Option<Inherited>,
+}
+
+/// Where a stand-in goes on.
+#[derive(Clone, Debug)]
+pub(crate) struct Inherited {
+    pub epoch: u64,
+    /// The next sequence numbers.
+    pub bookmarks: u64,
+    pub partitions: BTreeMap<u32, u64>,
 }
 
 /// The end of a [`Write`].
@@ -56,8 +73,12 @@ pub(crate) enum Answer {
 pub(crate) struct Write {
     pub sink: Role,
     pub writer: u64,
-    pub sequence: u64,
+    /// The writer's own number, unless it is a stand-in.
+    pub epoch: u64,
+    pub sequences: Range<u64>,
     pub content: Content,
+    /// Its ticket, if it has passed the check of its wire and then stalled.
+    pub stall: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -91,6 +112,7 @@ pub(crate) struct Opening {
     pub unfenced: Vec<u32>,
     /// If it is a rollback's, the call that fences the other sinks.
     then: Option<Box<Call>>,
+    inherited: Option<Inherited>,
 }
 
 /// All that one sink has written.
@@ -100,22 +122,33 @@ pub(super) struct Shelf {
     bookmark: (Fence, Bookmark),
     /// That of the bookmark.
     generation: Epoch,
-    /// With each batch's header.
-    partitions: BTreeMap<u32, (Fence, Vec<(Cursor, Tick)>)>,
+    partitions: BTreeMap<u32, (Fence, Vec<Header>)>,
+    /// The partition and the ticket of each batch that has stalled, and how many have.
+    stalled: BTreeSet<(u32, u64)>,
+    stalls: u64,
+}
+
+/// What can be read of a batch.
+#[derive(Clone, Copy)]
+struct Header {
+    end: Cursor,
+    frontier: Tick,
+    epoch: u64,
+    next_sequence: u64,
 }
 
 /// What a partition remembers of a sink's writers.
 #[derive(Default)]
 struct Fence {
     writer: u64,
-    next_sequence: u64,
+    batches: Vec<Range<u64>>,
 }
 
 impl Fence {
     /// Refuses a writer that is older than one that it has seen, and remembers any other.
     fn admits(&mut self, writer: u64) -> bool {
         if writer > self.writer {
-            *self = Fence { writer, next_sequence: 0 };
+            *self = Fence { writer, batches: Vec::new() };
         }
         writer == self.writer
     }
@@ -172,7 +205,7 @@ impl World {
         self.shelf(sink).writers += 1;
         let (writer, generation) = (self.shelf(sink).writers, self.stores.record.assignment.generation());
         let owner_read = Box::new(self.stores.record.clone());
-        let opening = Opening {
+        let mut opening = Opening {
             sink,
             writer,
             generation,
@@ -181,9 +214,27 @@ impl World {
             has_tripped: false,
             unfenced: vec![],
             then,
+            inherited: None,
         };
+        // A sink that settles ticks must know whose header it is that the store has acknowledged.
+        let settles = self.setup.makes_calls && self.setup.topology.settles(sink.task);
+        let permille = self.setup.stand_in_permille;
+        if opening.then.is_none() && !settles && permille > 0 && self.chance(permille) {
+            self.take_sequences_of_bookmarks(&mut opening);
+        }
         self.call(caller, Call::Opening(opening));
         None
+    }
+
+    /// Shuts the last writer out of its bookmarks, if it has written any in the latest epoch and was no stand-in itself.
+    fn take_sequences_of_bookmarks(&mut self, opening: &mut Opening) {
+        let Shelf { bookmark: (fence, bookmark), generation, .. } = self.shelf(opening.sink);
+        let last = fence.batches.last().filter(|it| it.end - it.start == 1 && *generation == opening.generation);
+        let Some(taken) = last.map(|last| last.end..last.end + STAND_IN_RECORDS) else { return };
+        opening.inherited = Some(Inherited { epoch: fence.writer, bookmarks: taken.end, partitions: BTreeMap::new() });
+        opening.unfenced = bookmark.listed.keys().copied().collect();
+        opening.bookmark = Some((*generation, bookmark.clone()));
+        fence.batches.push(taken);
     }
 
     /// Fences the bookmark or one listed partition and reads it back, or between the two trips the wire.
@@ -191,6 +242,9 @@ impl World {
         // Nobody waits for an open whose caller has given up on it, so it may end anywhere.
         if caller.is_store() && self.rng.bool() {
             return None;
+        }
+        if opening.inherited.is_some() && self.chance(GIVE_UP_PERMILLE) {
+            return self.begin_opening(caller, opening.sink, None);
         }
         if let Some((_, bookmark)) = opening.bookmark.as_ref().filter(|_| !opening.has_tripped) {
             self.trip(bookmark.wires.last().copied().filter(|_| self.keeps(Safeguard::TripAtOpen)));
@@ -207,8 +261,17 @@ impl World {
             self.call(caller, Call::Opening(opening));
             return None;
         }
-        let Opening { sink, writer, generation, owner_read, bookmark, then, .. } = opening;
+        let Opening { sink, writer, generation, mut owner_read, bookmark, then, mut inherited, .. } = opening;
         let (stored_in, mut found) = bookmark.expect("the bookmark is fenced first");
+        if let Some(Inherited { epoch, partitions, .. }) = &mut inherited {
+            for (partition, (_, headers)) in &self.shelf(sink).partitions {
+                let end = found.listed.get(partition).map_or(headers.len(), |it| it.floor as usize);
+                let last = headers[..end].last().filter(|last| last.epoch == *epoch);
+                partitions.extend(last.map(|last| (*partition, last.next_sequence)));
+            }
+            *owner_read = self.stores.record.clone();
+            self.note(Moment::StoodIn, Some(sink.task));
+        }
         if stored_in != generation {
             found.listed.clear();
         }
@@ -216,8 +279,14 @@ impl World {
             self.note(Moment::OpenFoundUnevenPartitions, Some(sink.task));
         }
         let Some(Call::Fence { rollback, sinks, highest }) = then.map(|call| *call) else {
-            let found =
-                Found { writer, generation, bookmark: (stored_in, found), wire: self.lowest_wire(), owner_read };
+            let found = Found {
+                writer,
+                generation,
+                bookmark: (stored_in, found),
+                wire: self.lowest_wire(),
+                owner_read,
+                inherited,
+            };
             return Some(Reply::OpenedPartitions(sink, found));
         };
         let frontier = if self.keeps(Safeguard::PartialTarget) { found.frontier } else { self.whole_frontier(sink) };
@@ -228,8 +297,8 @@ impl World {
     /// Returns false if a later writer has been there first.
     fn fence_next(&mut self, opening: &mut Opening) -> bool {
         // A tripwire keeps later batches out. Only a marker shows that the earlier ones are replicated, and so can be read.
-        let is_marked = self.keeps(Safeguard::FenceListed);
-        let unreplicated = usize::from(!is_marked && self.chance(UNREPLICATED_PERMILLE));
+        let is_marked = self.keeps(Safeguard::FenceListed) && opening.inherited.is_none();
+        let unreplicated = usize::from(!self.keeps(Safeguard::FenceListed) && self.chance(UNREPLICATED_PERMILLE));
         let shelf = self.shelf(opening.sink);
         let Some(((stored_in, bookmark), partition)) = opening.bookmark.as_mut().zip(opening.unfenced.pop()) else {
             let (fence, bookmark) = &mut shelf.bookmark;
@@ -239,7 +308,7 @@ impl World {
         };
         let (fence, headers) = shelf.partitions.entry(partition).or_default();
         let listing = bookmark.listed.get_mut(&partition).expect("only listed partitions are fenced");
-        if let Some((end, frontier)) =
+        if let Some(Header { end, frontier, .. }) =
             headers[listing.floor as usize..].iter().nth_back(unreplicated).filter(|_| *stored_in == opening.generation)
         {
             (listing.end, bookmark.frontier) = (listing.end.max(*end), bookmark.frontier.max(*frontier));
@@ -251,7 +320,7 @@ impl World {
     /// The frontier that a rollback would use if it overlooked what only some partitions have.
     fn whole_frontier(&mut self, sink: Role) -> Tick {
         let lasts = self.shelf(sink).partitions.values().filter_map(|(_, headers)| headers.last());
-        lasts.map(|(_, frontier)| *frontier).min().unwrap_or_default()
+        lasts.map(|last| last.frontier).min().unwrap_or_default()
     }
 
     pub fn lowest_wire(&self) -> u64 {
@@ -268,7 +337,9 @@ impl World {
     pub fn forget_fence(&mut self, sink: TaskId, partition: u32) -> bool {
         let shelf = self.output.shelves.entry(sink).or_default();
         let (fence, headers) = shelf.partitions.entry(partition).or_default();
-        let may_be_emptied = shelf.bookmark.1.listed.get(&partition).is_none_or(|it| it.floor >= headers.len() as u64);
+        // To forget, a partition must move, and a batch that has stalled in its former broker then lands nowhere.
+        let may_be_emptied = shelf.bookmark.1.listed.get(&partition).is_none_or(|it| it.floor >= headers.len() as u64)
+            && !shelf.stalled.iter().any(|(stalled_in, _)| *stalled_in == partition);
         if may_be_emptied {
             *fence = Fence::default();
             self.note(Moment::FenceForgotten, Some(sink));
@@ -276,7 +347,24 @@ impl World {
         may_be_emptied
     }
 
-    pub(super) fn write(&mut self, Write { sink, writer, sequence, content }: Write) -> Answer {
+    /// Gives the write back, unless it is a batch that passes the check of its wire and then stalls.
+    pub(super) fn unless_stalled(&mut self, caller: Node, write: Write) -> Option<Write> {
+        let Content::Batch { partition, wire, .. } = write.content else { return Some(write) };
+        let may_stall = self.setup.stand_in_permille > 0 && write.stall.is_none() && wire >= self.lowest_wire();
+        if !may_stall || self.output.has_healed || !self.chance(STALL_PERMILLE) {
+            return Some(write);
+        }
+        let shelf = self.shelf(write.sink);
+        shelf.stalls += 1;
+        shelf.stalled.insert((partition, shelf.stalls));
+        let cargo = Cargo::Call(Call::Write(Write { stall: Some(shelf.stalls), ..write }));
+        let delay = self.up_to(self.setup.config.silence * 3);
+        self.schedule(delay, Due::Arrival(Packet { from: caller, to: Node::Store(Store::Output), cargo }));
+        None
+    }
+
+    pub(super) fn write(&mut self, Write { sink, epoch, sequences, content, stall, .. }: Write) -> Answer {
+        let has_stalled = content.partition().zip(stall).is_some_and(|it| self.shelf(sink).stalled.remove(&it));
         let mut ends = |partitions: &[u32]| partitions.iter().map(|it| (*it, self.partition_end(sink, *it))).collect();
         match content {
             Content::Locate(partitions) => return Answer::Located(ends(&partitions)),
@@ -286,6 +374,7 @@ impl World {
                 self.trip(Some(wire));
                 return Answer::Tripped { partition };
             }
+            Content::Batch { .. } if has_stalled => {}
             Content::Batch { partition, wire, .. } if wire < self.lowest_wire() => {
                 self.note(Moment::BatchTripped, Some(sink.task));
                 return Answer::Tripped { partition };
@@ -300,17 +389,22 @@ impl World {
             Some(partition) => &mut shelf.partitions.entry(partition).or_default().0,
             None => &mut shelf.bookmark.0,
         };
-        if !fence.admits(writer) {
+        if !fence.admits(epoch) {
             self.note(Moment::CommitFenced, Some(sink.task));
             return Answer::Failed;
         }
-        let is_repeated = sequence < fence.next_sequence;
-        fence.next_sequence = fence.next_sequence.max(sequence + 1);
+        let is_repeated = fence.batches.contains(&sequences);
+        if !is_repeated && fence.batches.last().is_some_and(|last| last.end != sequences.start) {
+            self.note(Moment::SequenceTaken, Some(sink.task));
+            return Answer::Failed;
+        }
+        let next_sequence = sequences.end;
+        fence.batches.extend((!is_repeated).then_some(sequences));
         match content {
             _ if is_repeated => self.note(Moment::BatchRepeated, Some(sink.task)),
             Content::Bookmark(generation, bookmark) => (shelf.generation, shelf.bookmark.1) = (generation, bookmark),
             Content::Batch { partition, batch: Batch { messages, end, frontier, .. }, .. } => {
-                shelf.partitions.entry(partition).or_default().1.push((end, frontier));
+                shelf.partitions.entry(partition).or_default().1.push(Header { end, frontier, epoch, next_sequence });
                 let (sink, frames) = (sink.task, vec![job::encode(&messages)]);
                 self.trace(2, format_args!("task {sink} writes partition {partition} up to {end:?} at {frontier}"));
                 self.publish(Transaction { sink, frames, count: end.frames_begun(), frontier });

@@ -126,6 +126,7 @@ impl World {
             Call::Open(sink) if has_partitions => self.begin_opening(caller, sink, None),
             Call::Opening(opening) => self.go_on_opening(caller, opening),
             Call::Write(write) => {
+                let write = self.unless_stalled(caller, write)?;
                 Some(Reply::Answered { sink: write.sink, writer: write.writer, answer: self.write(write) })
             }
             Call::Open(sink) => {

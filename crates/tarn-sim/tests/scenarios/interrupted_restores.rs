@@ -129,7 +129,8 @@ fn a_ledger_that_forgets_between_two_restores_of_one_task_stops_the_job() {
         sim.run_until_next(Moment::RestoredAgain);
         let committed = sim.committed();
         sim.lift(opening);
-        assert!(sim.finish_halted().starts_with(tarn_protocol::LEDGER_LOSS));
+        assert!(sim.finish_halted().starts_with("the ledger has lost decisions that it confirmed"));
+        assert_eq!(sim.record().progress.halt.as_ref().unwrap().cause, tarn_protocol::Cause::LedgerLoss);
         assert_eq!(sim.committed(), committed);
     }
 }

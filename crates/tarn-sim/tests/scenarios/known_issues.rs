@@ -79,3 +79,11 @@ fn a_rollback_does_not_wait_for_its_downloads() {
     sim.finish();
     assert!(has_resumed, "all output waited for the downloads");
 }
+
+/// With three unconfirmed steps at a time, this job is still working off the backlog of its faults at the deadline.
+#[test]
+#[should_panic(expected = "the output lacks")]
+fn a_job_with_tiny_limits_works_off_its_backlog_by_the_deadline() {
+    let failure = tarn_sim::Trial { local: true, ..Default::default() }.run(2_100_150_788).failure;
+    assert!(failure.is_none(), "{failure:?}");
+}

@@ -115,8 +115,52 @@ fn nothing_is_fetched_that_the_borrower_has_by_then() {
     assert_eq!((loans.coverage().lent_bytes, fetched_percent(&loans)), (STATE_BYTES / 2, 50));
 }
 
+/// Thirty-two stores that could together serve the files in two seconds, but for the first, which is so many times slower.
+fn with_small_stores(slowness: u64) -> Loans {
+    let mut speeds = [LINK_BYTES_PER_SECOND; 32];
+    speeds[0] /= slowness;
+    let mut loans = fleet(100).spread_over(&speeds);
+    loans.assignment.tasks[0].primary = WorkerId(0);
+    loans
+}
+
+/// In seconds, at Kestrel's rate.
+fn worst_wait(loans: &mut Loans) -> f64 {
+    let seconds = loans.serve_task(3400, 3000, Duration::from_secs(10)).as_secs_f64();
+    println!("{seconds} s, {}% fetched, queues of {:?}", fetched_percent(loans), loans.longest_queues.iter().max());
+    seconds
+}
+
+#[test]
+fn a_task_hardly_waits_for_small_stores_since_all_serve_at_once_and_its_rows_come_first() {
+    assert!(worst_wait(&mut with_small_stores(1)) <= 1.2);
+}
+
+#[test]
+fn lenders_do_not_all_fall_upon_a_slow_store() {
+    let mut loans = with_small_stores(3);
+    // That store takes 8.1 s over its four files.
+    assert!(worst_wait(&mut loans) <= 6.0);
+    assert!(loans.longest_queues[0] <= 24 && fetched_percent(&loans) <= 102);
+}
+
+#[test]
+fn a_standby_leaves_most_of_each_store_to_its_primary() {
+    let mut loans = with_small_stores(1);
+    loans.assignment.tasks[0].primary = WorkerId(1);
+    assert!(time_to_lend_all(&mut loans) <= 4.0);
+    assert_eq!(loans.longest_queues.iter().max(), Some(&2));
+}
+
+#[test]
+fn slow_lenders_keep_no_stores_turns() {
+    let mut loans = with_small_stores(1);
+    loans.workers[2..30].iter_mut().for_each(|worker| worker.bytes_per_second = 100_000);
+    assert!(time_to_lend_all(&mut loans) <= 5.0);
+}
+
 /// Strikes workers at random, heals them, and requires that every block be served.
-fn try_seed(seed: u64) {
+fn try_seed(seed: u64, may_have_stores: bool) {
     let rng = &mut Rng::with_seed(seed);
     let sizes_bytes = Vec::from_iter((0..rng.usize(1..8)).map(|_| rng.u64(1..5 * PIECE_BYTES)));
     let workers = Vec::from_iter((0..rng.usize(3..24)).map(|_| SimLender {
@@ -125,6 +169,9 @@ fn try_seed(seed: u64) {
         ..SimLender::with_speed(1 << rng.u32(20..28))
     }));
     let mut loans = Loans::new(seed, workers, rng.u64(1..4), &sizes_bytes, rng.usize(1..12));
+    if may_have_stores && rng.bool() {
+        loans = loans.spread_over(&Vec::from_iter((0..rng.usize(1..5)).map(|_| 1 << rng.u32(21..28))));
+    }
     for _ in 0..rng.usize(..20) {
         let (victim, now) = (rng.usize(1..loans.workers.len()), loans.now);
         // A worker that has been wrong is never asked again, so one stays right.
@@ -158,5 +205,5 @@ fn try_seed(seed: u64) {
 #[test]
 fn after_any_faults_every_block_is_served_again() {
     let count = std::env::var("LOAN_SEEDS").map_or(1000, |count| count.parse().expect("LOAN_SEEDS is a number"));
-    (0..count).into_par_iter().for_each(try_seed);
+    (0..count).into_par_iter().for_each(|seed| [false, true].into_iter().for_each(|it| try_seed(seed, it)));
 }

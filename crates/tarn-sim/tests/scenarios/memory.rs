@@ -153,3 +153,27 @@ fn a_task_that_is_held_up_keeps_to_its_input_limit_when_its_producer_is_replaced
     assert_eq!(input_bytes(&sim), full_bytes);
     sim.finish();
 }
+
+#[test]
+fn a_task_queues_little_for_a_slow_consumer_and_more_for_one_that_has_stalled() {
+    const UNSENT_BYTES: usize = 1600;
+    let mut setup = Setup::chain(&[1, 1], 1);
+    // The consumer has credit for one frame at a time.
+    (setup.config.limits.input_bytes, setup.config.limits.unsent_bytes) = (1, UNSENT_BYTES);
+    let (mut sim, consumer) = (Sim::protected(setup), TaskId(1));
+    let unsent_bytes = |sim: &Sim| sim.backlogs(sim.primary(SOURCE)).map(|it| it.unsent_bytes).sum::<usize>();
+    let mut most_bytes = 0;
+    for _ in 0..40 {
+        let barrier = sim.hold(move |packet| has_frames_for(packet, consumer));
+        sim.run_for_millis(30);
+        most_bytes = most_bytes.max(unsent_bytes(&sim));
+        sim.lift(barrier);
+        sim.run_for_millis(1);
+    }
+    assert!((UNSENT_BYTES / 8..UNSENT_BYTES / 2).contains(&most_bytes), "{most_bytes} bytes waited");
+    let barrier = sim.hold(move |packet| has_frames_for(packet, consumer));
+    sim.run_until(|sim| unsent_bytes(sim) >= UNSENT_BYTES);
+    assert_eq!(sim.record().assignment.takeovers, 0);
+    sim.lift(barrier);
+    sim.finish();
+}

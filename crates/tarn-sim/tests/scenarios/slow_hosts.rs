@@ -36,6 +36,23 @@ fn a_host_that_stalls_whenever_it_has_work_waits_twice_as_long_each_time() {
 }
 
 #[test]
+fn the_next_leader_keeps_it_out_too_and_lets_in_one_that_had_only_paused() {
+    let mut sim = wide(1);
+    let [slow, paused] = [0, 1].map(|index| workers(&sim)[index]);
+    evict_as_hung(&mut sim, &[slow]);
+    sim.run_for_millis(3000);
+    sim.pause(paused);
+    sim.run_for_millis(1000);
+    sim.crash(sim.leader());
+    sim.resume(paused);
+    sim.run_for_millis(10_000);
+    assert_eq!(members(&sim), HOSTS - 1);
+    sim.run_for_millis(10_000);
+    assert_eq!(members(&sim), HOSTS);
+    sim.finish();
+}
+
+#[test]
 fn one_pause_or_a_restart_keeps_nobody_out_and_a_second_pause_does() {
     let mut sim = wide(1);
     let victim = sim.primary(SOURCE);

@@ -66,7 +66,7 @@ impl Compiler {
         let mut conditions = Conditions::default();
         let matching = conditions.read(&mut sides, &on, also, is_left);
         let matching = matching.map_err(|refusal| on.iter().chain(also).fold(refusal, |it, expr| it.near(expr)))?;
-        if let Some((name, Changes { key, .. })) = &changing {
+        if let Some((name, Changes { key, join_key, .. })) = &changing {
             // By any other column, a row that has changed would stay under its old value too.
             let joined = BTreeSet::from_iter(conditions.keys[1].iter().map(|it| it.meaning));
             if joined != key.iter().map(|it| it.slot.meaning).collect() {
@@ -76,6 +76,9 @@ impl Compiler {
                 ));
                 return Err(on.iter().skip(1).fold(refusal, |it, expr| it.near(expr)));
             }
+            let column_of = |joined: &Typed| key.iter().find(|it| it.slot.meaning == joined.meaning);
+            join_key
+                .get_or_init(|| conditions.keys[1].iter().filter_map(column_of).map(|it| it.slot.clone()).collect());
         }
         let exists = changing.map(|(_, changes)| changes.exists.tag);
 

@@ -1,5 +1,6 @@
 //! A table whose rows change, as Debezium writes it. Each change is a row, and a deletion is one that has only its key.
 
+use super::text::{Key, key_of};
 use super::{Row, Slot, Value, json, put};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
@@ -7,7 +8,10 @@ use crate::syntax::UNNAMED;
 use crate::syntax::table::{Column, Table};
 use crate::types::Type;
 use bytes::Bytes;
+use serde_json::value::{RawValue, to_raw_value};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
 use tarn::format::{self, Debezium, DebeziumRows, Decode, SchemaRegistry};
 use tarn::{Change, Error, Job, Stream, Watermarks};
 
@@ -16,6 +20,8 @@ pub struct Changes {
     format: Debezium,
     /// Those of the primary key, in the order of their names.
     pub key: Vec<Column>,
+    /// The same in the order of the table's first join, in which an operator gives them.
+    pub join_key: Arc<OnceLock<Vec<Slot>>>,
     /// Every row has it but a deletion.
     pub exists: Slot,
 }
@@ -33,6 +39,7 @@ pub struct Options {
 struct Rows {
     keys: json::Reader,
     values: json::Reader,
+    join_key: Arc<OnceLock<Vec<Slot>>>,
 }
 
 impl Changes {
@@ -65,14 +72,20 @@ impl Changes {
         let format = format.export_key(key.iter().map(|it| it.slot.name.to_string()).collect());
         let id = format!("{UNNAMED}exists");
         let exists = Slot::new(&id, &id, Type::Boolean, Meaning::of(&id, []));
-        Ok(Changes { format: format.export_time(&table.columns[time].slot.name), key, exists })
+        Ok(Changes {
+            format: format.export_time(&table.columns[time].slot.name),
+            key,
+            join_key: Arc::default(),
+            exists,
+        })
     }
 
     pub fn source(&self, job: &Job, table: &Table, watermarks: Watermarks) -> Stream<Row> {
         let reader = |columns| json::Reader::new(Table { columns, ..Table::default() }.into());
         let mut columns = table.columns.clone();
         let time = columns.remove(table.watermark.as_ref().expect("it has been checked").column).slot.tag;
-        let (rows, exists) = (Rows { keys: reader(self.key.clone()), values: reader(columns) }, self.exists.tag);
+        let rows = Rows { keys: reader(self.key.clone()), values: reader(columns), join_key: self.join_key.clone() };
+        let exists = self.exists.tag;
         let changes = job.debezium_rows(&table.name, &table.stream, self.format.clone(), rows, Some(watermarks));
         changes.convert(move |Change { key, value, time_us }| {
             let Ok(row) = Row::build::<Infallible>(|fields| {
@@ -89,6 +102,7 @@ impl Changes {
 impl DebeziumRows for Rows {
     type Key = Bytes;
     type Value = Bytes;
+    type JoinKey = Key;
 
     fn key(&self, row: format::Row<'_>) -> Result<Bytes, Error> {
         Ok(self.keys.decode_row(row)?.fields)
@@ -96,5 +110,15 @@ impl DebeziumRows for Rows {
 
     fn value(&self, row: format::Row<'_>) -> Result<Bytes, Error> {
         Ok(self.values.decode_row(row)?.fields)
+    }
+
+    fn key_of_joined(&self, joined: Key) -> Option<Bytes> {
+        let (slots, text) = (self.join_key.get()?, joined.as_deref()?);
+        let values: Vec<Box<RawValue>> =
+            if slots.len() == 1 { vec![to_raw_value(text).ok()?] } else { serde_json::from_str(text).ok()? };
+        let fields = BTreeMap::from_iter(slots.iter().map(|it| &*it.name).zip(values));
+        let row = self.keys.read(&serde_json::to_vec(&fields).ok()?).ok()?;
+        // `07` would be read as 7, which the join does not take it for.
+        (key_of(&row, slots) == joined).then_some(row.fields)
     }
 }

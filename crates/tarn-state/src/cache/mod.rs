@@ -12,7 +12,7 @@ pub(crate) use arena::{Address, Area, Arena, Position, SEGMENTS_MAX};
 pub use handles::Row;
 pub(crate) use header::{Flag, Header, RowMut, RowRef};
 pub(crate) use index::Hash;
-pub use prefetch::prefetch_ahead;
+pub use prefetch::{prefetch_ahead, prefetch_value};
 pub(crate) use spares::Spares;
 pub(crate) use words::copy_bytes;
 pub use words::same_bytes;

@@ -22,6 +22,12 @@ pub fn prefetch_ahead(bytes: &[u8], lead_bytes: usize) {
     stretch(bytes.as_ptr().wrapping_add(lead_bytes), bytes.len());
 }
 
+/// Starts loading a value, but not what it points to.
+#[inline(always)]
+pub fn prefetch_value<T>(value: &T) {
+    stretch(std::ptr::from_ref(value).cast(), size_of::<T>());
+}
+
 #[inline(always)]
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code)]

@@ -1,12 +1,12 @@
 //! Fetching the files of a task's part that a worker lacks: several at once, and several ranges of each.
 
-use super::layout::{Contents, LIST_FILE, Listed, Part};
+use super::layout::{Contents, LIST_FILE, Listed, Part, home_of};
 use super::{Checkpoints, LOOKS_MAX, TRANSFERS_MAX, blocking, pieces};
 use crate::error::{At, Error, Result};
-use crate::missing::Requests;
+use crate::missing::Yielding;
 use crate::{Folder, List, Segment, Snapshot, StoredFiles, Transfer};
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{OptionFuture, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -109,6 +109,16 @@ impl StoredPart {
         self.has_object_of(file.info().name)
     }
 
+    /// The number of the job's store that has a file's object. With one store, or no such object, it is 0.
+    pub fn store_of(&self, file: Name) -> usize {
+        let count = self.store.all_stores.len();
+        self.object_of(file).and_then(|object| home_of(object, count)).filter(|store| *store < count).unwrap_or(0)
+    }
+
+    pub(crate) fn has_several_stores(&self) -> bool {
+        self.store.all_stores.len() > 1
+    }
+
     pub(crate) fn has_object_of(&self, file: Name) -> bool {
         self.object_of(file).is_some()
     }
@@ -127,16 +137,21 @@ impl StoredPart {
 
     /// The same for a replica that has started, whose `reads` of the files come first.
     pub async fn fetch_behind(&self, reads: &StoredFiles, files: Vec<Arc<Segment>>, transfer: &Transfer) -> Result<()> {
-        self.fetch_files(files, transfer, Some(reads.requests())).await
+        self.fetch_files(files, transfer, Some(&Yielding::to(reads))).await
     }
 
-    async fn fetch_files(&self, files: Vec<Arc<Segment>>, transfer: &Transfer, reads: Option<&Requests>) -> Result<()> {
+    async fn fetch_files(
+        &self,
+        files: Vec<Arc<Segment>>,
+        transfer: &Transfer,
+        reads: Option<&Yielding<'_>>,
+    ) -> Result<()> {
         transfer.begin(files.iter().map(|file| file.info().size_bytes).sum());
         let downloads = Vec::from_iter(files.into_iter().map(|file| self.fetch_file(file, transfer, reads)));
         stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect().await
     }
 
-    async fn fetch_file(&self, segment: Arc<Segment>, transfer: &Transfer, reads: Option<&Requests>) -> Result<()> {
+    async fn fetch_file(&self, segment: Arc<Segment>, transfer: &Transfer, reads: Option<&Yielding<'_>>) -> Result<()> {
         if let Some(reads) = reads {
             reads.await_restores().await;
         }
@@ -161,7 +176,7 @@ impl StoredPart {
         mut output: Output,
         write: fn(&mut Output, &[u8]) -> Result<()>,
         transfer: &Transfer,
-        reads: Option<&Requests>,
+        reads: Option<&Yielding<'_>>,
     ) -> Result<Output> {
         let add = |mut output: Output, piece: Bytes, checksum| {
             transfer.advance(piece.len());
@@ -178,10 +193,7 @@ impl StoredPart {
         store.find(object, listed.size_bytes).await?;
         // Turns are given in the order in which they were asked for, so no piece waits for one that a later piece holds.
         let get = |range| async move {
-            let turn = store.downloads.acquire().await;
-            if let Some(reads) = reads {
-                reads.make_way().await;
-            }
+            let turn = (OptionFuture::from(reads.map(Yielding::turn)).await, store.downloads.acquire().await);
             store.read_range(object, range).await.map(|piece| (piece, turn))
         };
         // A request advances only while it is polled, so the next pieces must not wait behind this one's writing. The turns

@@ -89,7 +89,7 @@ use tokio::sync::Semaphore;
 /// Files move in pieces of this size. S3 takes none under 5 MiB.
 const PIECE_BYTES: u64 = 8 << 20;
 /// How many files move at once in each direction, over all tasks. Each has one piece in memory.
-const TRANSFERS_MAX: usize = 8;
+pub(crate) const TRANSFERS_MAX: usize = 8;
 /// How many parts are read at once, or objects looked for.
 const LOOKS_MAX: usize = 32;
 /// One job's checkpoints. Clones share their connections and their limits.

@@ -5,7 +5,7 @@
 
 use super::layout::{home_of, object_name, part_name, task_folder};
 use super::{Checkpoints, PIECE_BYTES};
-use crate::FileInfo;
+use crate::{FileInfo, Segment};
 use std::sync::Arc;
 use tarn_protocol::{TaskId, Tick};
 
@@ -13,14 +13,17 @@ use tarn_protocol::{TaskId, Tick};
 const STORES_PER_TASK_MAX: usize = 32;
 
 impl Checkpoints {
-    /// The name for a file's object, if the part of `task` at `tick` is the first to need it.
-    pub(super) fn name_for(&self, file: &FileInfo, task: TaskId, tick: Tick) -> String {
+    /// The names for the objects of a snapshot's files, if the part of `task` at `tick` is the first to need them.
+    ///
+    /// The stores take turns. Lenders wait longest for the fullest, and by chance that would have twice its share.
+    pub(super) fn names_for(&self, files: &[Arc<Segment>], task: TaskId, tick: Tick) -> Vec<String> {
         let count = self.all_stores.len();
-        if count < 2 || file.size_bytes <= PIECE_BYTES {
-            return object_name(task, tick, file.name);
-        }
-        let store = (task.index() + file.checksum as usize % count.min(STORES_PER_TASK_MAX)) % count;
-        format!("{}-{store}/{}_{}", task_folder(task), part_name(task, tick), file.name)
+        let mut turns = (0..count.min(STORES_PER_TASK_MAX)).cycle().map(|turn| (task.index() + turn) % count);
+        let name_for = |file: &FileInfo| match (count > 1 && file.size_bytes > PIECE_BYTES).then(|| turns.next()) {
+            Some(Some(store)) => format!("{}-{store}/{}_{}", task_folder(task), part_name(task, tick), file.name),
+            _ => object_name(task, tick, file.name),
+        };
+        files.iter().map(|file| file.info()).map(name_for).collect()
     }
 
     /// The store that has an object, or a folder of them, which a part in this store names. It keeps this one's limits and patience.

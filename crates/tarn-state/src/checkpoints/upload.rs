@@ -57,7 +57,7 @@ impl Checkpoints {
         let (small, large): (Vec<_>, Vec<_>) =
             snapshot.view().segments().into_iter().partition(|file| file.info().size_bytes <= INLINE_BYTES_MAX);
         let names = Vec::from_iter(large.iter().map(|file| file.info().name).chain(self.reserved.iter().copied()));
-        let new_objects = Vec::from_iter(large.iter().map(|file| self.name_for(file.info(), task, tick)));
+        let new_objects = self.names_for(&large, task, tick);
         let base = self.read_base(task, base, &names, &new_objects).await?;
         let with_object = |(file, new): (&Arc<Segment>, _)| {
             (Listed::of(file), base.object_of(file.info().name).cloned().unwrap_or(new))

@@ -2,7 +2,7 @@
 
 use super::{Holder, Sources};
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use std::ops::Range;
@@ -44,7 +44,8 @@ struct Piece {
     /// Whether the last of those has yet to answer.
     awaits_holder: bool,
     awaits_disk: bool,
-    awaits_store: bool,
+    /// Its read of the store, which ends as soon as another source has answered.
+    awaits_store: Option<AbortHandle>,
     /// When to look for another source.
     due: Instant,
     /// With the holder that gave it, if one did.
@@ -55,11 +56,12 @@ enum Outcome {
     Disk(usize, Result<Option<Bytes>>),
     Holder(Arc<dyn Holder>, Vec<usize>, Result<Vec<Option<Bytes>>, String>),
     Store(usize, Result<Bytes>),
+    Needless,
 }
 
 /// The bytes of each range, which match its checksums.
 pub(super) async fn fetch(sources: &Sources, ranges: &[RemoteRange], is_awaited: bool) -> Result<Vec<Bytes>> {
-    let _reading = sources.requests.note_read(is_awaited);
+    let _reading = is_awaited.then(|| sources.claims.reads.add());
     let (mut batch, mut bad_answers) = (Batch::new(sources, ranges, is_awaited), 0);
     loop {
         batch.gather().await?;
@@ -104,7 +106,7 @@ impl<'a> Batch<'a> {
                 tried: Vec::new(),
                 awaits_holder: false,
                 awaits_disk: false,
-                awaits_store: false,
+                awaits_store: None,
                 due: now,
                 answer: None,
             }));
@@ -132,7 +134,7 @@ impl<'a> Batch<'a> {
         self.attempts.clear();
         for piece in &mut self.pieces {
             (piece.awaits_holder, piece.awaits_disk, piece.awaits_store, piece.due) =
-                (false, false, false, Instant::now());
+                (false, false, None, Instant::now());
         }
         Ok(())
     }
@@ -171,14 +173,17 @@ impl<'a> Batch<'a> {
                 }
                 piece.tried.push(holder);
                 (piece.awaits_holder, piece.due) = (true, now + self.patience);
-            } else if !std::mem::replace(&mut piece.awaits_store, true) {
-                let read = self.sources.read_stored(segment, range, self.is_awaited);
-                self.attempts.push(read.map(move |read| Outcome::Store(place, read)).boxed());
+            } else if piece.awaits_store.is_none() {
+                let (read, handle) = abortable(self.sources.read_stored(segment, range, self.is_awaited));
+                let outcome = read.map(move |read| read.map_or(Outcome::Needless, |read| Outcome::Store(place, read)));
+                self.attempts.push(outcome.boxed());
+                piece.awaits_store = Some(handle);
             }
         }
+        let may_linger = !self.is_awaited && self.sources.claims.backlogs.has_any();
         for (holder, places, _) in requests {
             let range_of = |piece: &Piece| (self.ranges[piece.owner].segment.info().name, piece.range.clone());
-            let read = holder.read(places.iter().map(|place| range_of(&self.pieces[*place])).collect());
+            let read = holder.read(places.iter().map(|place| range_of(&self.pieces[*place])).collect(), may_linger);
             self.attempts.push(read.map(move |read| Outcome::Holder(holder, places, read)).boxed());
         }
         self.pieces.iter().filter(|piece| piece.answer.is_none()).map(|piece| piece.due).min().unwrap_or(now)
@@ -187,13 +192,14 @@ impl<'a> Batch<'a> {
     /// False if some piece must now be asked of another source.
     fn take(&mut self, outcome: Outcome) -> Result<bool> {
         match outcome {
+            Outcome::Needless => Ok(true),
             Outcome::Disk(place, read) => {
                 self.pieces[place].awaits_disk = false;
                 Ok(self.answer(place, read?, None))
             }
             Outcome::Store(place, read) => {
                 let piece = &mut self.pieces[place];
-                piece.awaits_store = false;
+                piece.awaits_store = None;
                 match read {
                     // The end of a download takes its part away, and lets the objects be pruned.
                     Err(_) if piece.answer.is_some() || self.ranges[piece.owner].segment.is_here() => {
@@ -220,7 +226,10 @@ impl<'a> Batch<'a> {
         let piece = &mut self.pieces[place];
         match bytes {
             _ if piece.answer.is_some() => {}
-            Some(bytes) => (piece.answer, self.lacking) = (Some((bytes, holder.cloned())), self.lacking - 1),
+            Some(bytes) => {
+                (piece.answer, self.lacking) = (Some((bytes, holder.cloned())), self.lacking - 1);
+                piece.awaits_store.take().inspect(AbortHandle::abort);
+            }
             None if piece.awaits_holder => {}
             None => piece.due = Instant::now(),
         }

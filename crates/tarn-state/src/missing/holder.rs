@@ -13,8 +13,13 @@ use std::sync::Arc;
 pub trait Holder: Send + Sync {
     /// One answer for each range, in order. `None` means that it lacks that range, and an error that it has failed.
     ///
-    /// A batch has at most 1,024 ranges and 1 MiB. The future must not block, and may be dropped at any moment.
-    fn read(&self, ranges: Vec<(Name, Range<u64>)>) -> BoxFuture<'static, Result<Vec<Option<Bytes>>, String>>;
+    /// A batch has at most 1,024 ranges and 1 MiB. The future must not block, and may be dropped at any moment. One that
+    /// `may_linger` is far ahead of its step, and can wait a few milliseconds for others to go with it.
+    fn read(
+        &self,
+        ranges: Vec<(Name, Range<u64>)>,
+        may_linger: bool,
+    ) -> BoxFuture<'static, Result<Vec<Option<Bytes>>, String>>;
 
     /// It has been silent for so long that the next source is asked. [`Holders::of`] should leave it out until it answers.
     fn is_late(&self);
@@ -28,4 +33,7 @@ pub trait Holders: Send + Sync {
     /// Those that are ready to serve this range, best first. A worker is always given as the same `Arc`, since reads are
     /// batched by that. It is asked for every read, and again while a read waits for the object store.
     fn of(&self, file: Name, range: &Range<u64>) -> Vec<Arc<dyn Holder>>;
+
+    /// Whether any worker has anything to serve.
+    fn are_any(&self) -> bool;
 }

@@ -7,15 +7,16 @@ mod batch;
 mod depth;
 mod holder;
 mod requests;
+mod yielding;
 
 pub use holder::{Holder, Holders};
-pub use requests::Awaited;
-pub(crate) use requests::Requests;
+pub use yielding::Awaited;
+pub(crate) use yielding::Yielding;
 
 use crate::{Name, Remote, Segment, StoredPart};
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock, Weak};
-use tarn_segments::{RemoteRange, Reply};
+use tarn_segments::{Backlogged, RemoteRange, Reply};
 use tokio::runtime::Handle;
 
 /// Serves a [`Folder`](crate::Folder)'s missing files out of checkpoints.
@@ -28,7 +29,8 @@ pub struct StoredFiles {
 struct Sources {
     parts: Mutex<Vec<Weak<StoredPart>>>,
     holders: OnceLock<Arc<dyn Holders>>,
-    requests: Requests,
+    requests: requests::Requests,
+    claims: yielding::Claims,
 }
 
 impl StoredFiles {
@@ -61,16 +63,16 @@ impl StoredFiles {
     }
 
     /// No task steps until all are restored. So while the result is kept, [`StoredPart::fetch_behind`] starts no file.
-    pub fn note_restore(&self) -> Awaited<'_> {
-        self.sources.requests.note_restore()
-    }
-
-    pub(crate) fn requests(&self) -> &Requests {
-        &self.sources.requests
+    pub fn note_restore(&self) -> Awaited {
+        self.sources.claims.restores.add()
     }
 }
 
 impl Sources {
+    fn has_holders(&self) -> bool {
+        self.holders.get().is_some_and(|holders| holders.are_any())
+    }
+
     fn parts(&self) -> Vec<Arc<StoredPart>> {
         let mut parts = self.parts.lock();
         parts.retain(|part| part.strong_count() > 0);
@@ -87,5 +89,9 @@ impl Remote for StoredFiles {
     fn fetch(&self, ranges: Vec<RemoteRange>, is_awaited: bool, reply: Reply) {
         let sources = self.sources.clone();
         self.runtime.spawn(async move { reply(batch::fetch(&sources, &ranges, is_awaited).await) });
+    }
+
+    fn note_backlog(&self) -> Backlogged {
+        Box::new(self.sources.claims.backlogs.add())
     }
 }

@@ -1,16 +1,18 @@
-//! How reads of missing files use the object store: how many at once, when one is repeated, and how downloads make way.
+//! How reads of missing files use the object stores: how many at once, and when one is repeated.
 
 use super::Sources;
 use super::batch::unwanted;
 use super::depth::{DEPTH, Depth};
-use crate::{Error, Segment};
+use crate::{Error, Name, Segment, StoredPart};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 const AWAITED_BLOCKS_AT_ONCE: usize = 128;
@@ -23,74 +25,49 @@ const REPEAT_FACTOR: u32 = 2;
 const REPEAT_AFTER_MIN: Duration = Duration::from_millis(10);
 const COPIES_MAX: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A download waits this long at most before each piece, since only its end ends the slow reads.
-const YIELDING_MAX: Duration = Duration::from_millis(200);
 
 /// One worker's reads of missing files.
-pub(crate) struct Requests {
-    /// Turns are given in order, so the earliest input gets its rows first. Awaited reads have a queue of their own.
+pub(super) struct Requests {
+    /// By the stores' numbers. In one queue, the reads of a slow store would soon have every turn.
+    lanes: Mutex<HashMap<usize, Arc<Lane>>>,
+    /// Over all lanes, since each read takes a connection.
     blocks_ahead: Semaphore,
     blocks_awaited: Semaphore,
     large: Semaphore,
+}
+
+/// The blocks that are read ahead from one store.
+struct Lane {
+    /// They are given in order, so the earliest input gets its rows first.
+    turns: Semaphore,
     depth: Mutex<Depth>,
-    /// How many batches a thread is waiting for.
-    awaited: watch::Sender<usize>,
-    /// How many of the worker's primaries have yet to be restored.
-    restores: watch::Sender<usize>,
 }
 
 impl Default for Requests {
     fn default() -> Requests {
         Requests {
-            blocks_ahead: Semaphore::new(*DEPTH.start()),
+            lanes: Mutex::default(),
+            blocks_ahead: Semaphore::new(*DEPTH.end()),
             blocks_awaited: Semaphore::new(AWAITED_BLOCKS_AT_ONCE),
             large: Semaphore::new(LARGE_AT_ONCE),
-            depth: Mutex::default(),
-            awaited: watch::Sender::new(0),
-            restores: watch::Sender::new(0),
         }
-    }
-}
-
-/// Downloads make way for as long as this lasts.
-pub struct Awaited<'a>(&'a watch::Sender<usize>);
-
-impl Awaited<'_> {
-    fn among(count: &watch::Sender<usize>) -> Awaited<'_> {
-        count.send_modify(|count| *count += 1);
-        Awaited(count)
-    }
-}
-
-impl Drop for Awaited<'_> {
-    fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
     }
 }
 
 impl Requests {
-    pub(super) fn note_read(&self, is_awaited: bool) -> Option<Awaited<'_>> {
-        is_awaited.then(|| Awaited::among(&self.awaited))
+    fn lane(&self, part: &StoredPart, file: Name) -> Arc<Lane> {
+        let depth = Depth::new(part.has_several_stores());
+        let new = || Arc::new(Lane { turns: Semaphore::new(depth.get()), depth: depth.into() });
+        self.lanes.lock().entry(part.store_of(file)).or_insert_with(new).clone()
     }
 
-    pub(super) fn note_restore(&self) -> Awaited<'_> {
-        Awaited::among(&self.restores)
+    /// Whether any store is.
+    pub fn is_saturated(&self) -> bool {
+        self.lanes.lock().values().any(|lane| lane.depth.lock().is_saturated())
     }
 
-    /// Holds a download's next file back until the job can step.
-    pub async fn await_restores(&self) {
-        let _ = self.restores.subscribe().wait_for(|count| *count == 0).await;
-    }
-
-    /// Holds a download's next piece back while a thread waits for a read. If the store is saturated, only the download helps.
-    pub async fn make_way(&self) {
-        if !self.depth.lock().is_saturated() {
-            let _ = timeout(YIELDING_MAX, self.awaited.subscribe().wait_for(|count| *count == 0)).await;
-        }
-    }
-
-    pub(super) fn forget_delays(&self) {
-        self.depth.lock().forget_delays();
+    pub fn forget_delays(&self) {
+        self.lanes.lock().values().for_each(|lane| lane.depth.lock().forget_delays());
     }
 }
 
@@ -109,18 +86,21 @@ impl Sources {
             (true, true) => &requests.blocks_awaited,
             (false, _) => &requests.large,
         };
-        let turn = queue.acquire().await.expect("no queue is closed");
+        let lane = self.part_with(name).map(|part| requests.lane(&part, name)).ok_or_else(|| unwanted(segment))?;
+        let lanes_turn = if is_block && !is_awaited { lane.turns.acquire().await.ok() } else { None };
+        let _turn = queue.acquire().await.expect("no queue is closed");
         let (began, mut copies) = (Instant::now(), FuturesUnordered::new());
         loop {
             let read = self.part_with(name).and_then(|part| part.read(name, range.clone()));
             let read = read.ok_or_else(|| unwanted(segment))?;
             copies.extend((copies.len() < if is_block { COPIES_MAX } else { 1 }).then_some(read));
-            let patience = (requests.depth.lock().mean() * REPEAT_FACTOR).max(REPEAT_AFTER_MIN).max(began.elapsed());
+            let patience = (lane.depth.lock().mean() * REPEAT_FACTOR).max(REPEAT_AFTER_MIN).max(began.elapsed());
             match timeout(patience, copies.next()).await {
                 Ok(Some(Ok(bytes))) => {
-                    if is_block && !is_awaited {
+                    if let Some(turn) = lanes_turn {
                         turn.forget();
-                        queue.add_permits(requests.depth.lock().note(began.elapsed()));
+                        let has_lenders = self.has_holders();
+                        lane.turns.add_permits(lane.depth.lock().note(began.elapsed(), has_lenders));
                     }
                     return Ok(bytes);
                 }

@@ -140,12 +140,29 @@ impl<Stream: Read + Write> Fetch<Stream> {
         Ok(())
     }
 
+    /// Fetches these files one by one, but for those that have come by another way meanwhile.
+    pub fn take_in_turn(&mut self, files: Vec<Arc<Segment>>, transfer: &Transfer) -> Result<()> {
+        transfer.begin(files.iter().map(|file| file.info().size_bytes).sum());
+        for file in files {
+            if file.is_here() {
+                transfer.advance(file.info().size_bytes as usize);
+            } else {
+                self.request(&[file], transfer)?;
+            }
+        }
+        Ok(())
+    }
+
     fn take_files(&mut self, is_wanted: impl Fn(&Segment) -> bool, transfer: &Transfer) -> Result<()> {
         let wanted = Vec::from_iter(self.snapshot.view().missing().into_iter().filter(|file| is_wanted(file)));
         if wanted.is_empty() {
             return Ok(());
         }
         transfer.begin(wanted.iter().map(|file| file.info().size_bytes).sum());
+        self.request(&wanted, transfer)
+    }
+
+    fn request(&mut self, wanted: &[Arc<Segment>], transfer: &Transfer) -> Result<()> {
         let request = Request::Files(self.precedence, wanted.iter().map(|file| file.info().name).collect());
         sealed::send(&mut self.stream, &request)?;
         let mut buffer = vec![0; PIECE_BYTES as usize];

@@ -13,6 +13,7 @@ use foldhash::HashMap;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_segments::Backlogged;
 
 /// Enough to keep the disk busy between two rounds.
 const ROWS_MAX: usize = 1024;
@@ -39,6 +40,8 @@ pub(super) struct Ahead {
     row_bytes: Option<usize>,
     /// Each key's reading, and its place there.
     unclaimed: HashMap<Box<[u8]>, (Arc<Reading>, usize)>,
+    /// It holds the download of missing files back.
+    backlog: Option<Backlogged>,
 }
 
 struct Input {
@@ -104,6 +107,17 @@ impl State {
         self.ahead.unclaimed.extend(places.map(|(place, key)| (key.clone(), (reading.clone(), place))));
         self.ahead.rows += missing.len();
         self.ahead.inputs.push_back(Input { size_bytes, reading, since: Instant::now() });
+        self.review_backlog();
+    }
+
+    /// A task is behind if it has more input at hand than a disk would read ahead, or some has waited longer than for a disk.
+    fn review_backlog(&mut self) {
+        let has_waited = || self.ahead.inputs.front().is_some_and(|input| input.since.elapsed() >= PATIENCE);
+        if self.has_all_files() || self.ahead.rows <= self.affordable_rows().min(ROWS_MAX) && !has_waited() {
+            self.ahead.backlog = None;
+        } else if self.ahead.backlog.is_none() {
+            self.ahead.backlog = self.store.view().0.folder().note_backlog();
+        }
     }
 
     /// How much of the input that it was told of could be taken without waiting for the disk, up to `most_bytes`.
@@ -141,5 +155,6 @@ impl State {
                 }
             }
         }
+        self.review_backlog();
     }
 }

@@ -282,10 +282,16 @@ impl Shared {
     /// One job at a turn, so that a busy state does not keep a thread from the others.
     fn schedule(self: Arc<Shared>, queue: &Queue) {
         let pool = self.pool.clone();
+        let is_urgent = queue.is_urgent || queue.count >= JOBS_URGENT || pool.slack().is_unlimited(Chore::Checkpoint);
         let turn = move || {
             let job = self.queue.lock().jobs.pop_front().expect("each turn is scheduled for a job");
             let size_bytes = job.size_bytes();
-            if let Err(error) = self.perform(job) {
+            // A batch takes several times as long to write as to gather, and the sweep's next turn must wait for both.
+            let outcome = match job {
+                Job::Write { .. } if !is_urgent => self.pool.slack().run(Chore::Checkpoint, || self.perform(job)),
+                _ => self.perform(job),
+            };
+            if let Err(error) = outcome {
                 let _ = self.failure.set(error);
             }
             let mut queue = self.queue.lock();
@@ -296,7 +302,6 @@ impl Shared {
                 self.clone().schedule(&queue);
             }
         };
-        let is_urgent = queue.is_urgent || queue.count >= JOBS_URGENT || pool.slack().is_unlimited(Chore::Checkpoint);
         if is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
     }
 

@@ -36,7 +36,7 @@ struct Peer {
 }
 
 impl Holder for Peer {
-    fn read(&self, ranges: Vec<(Name, Range<u64>)>) -> BoxFuture<'static, Result<Vec<Option<Bytes>>, String>> {
+    fn read(&self, ranges: Vec<(Name, Range<u64>)>, _: bool) -> BoxFuture<'static, Result<Vec<Option<Bytes>>, String>> {
         assert!(ranges.len() <= 1024 && ranges.iter().map(|(_, it)| it.end - it.start).sum::<u64>() <= 1 << 20);
         self.ranges_asked.fetch_add(ranges.len(), Relaxed);
         let answer = |(name, range)| {
@@ -71,6 +71,10 @@ impl Holders for Peers {
     fn of(&self, _: Name, _: &Range<u64>) -> Vec<Arc<dyn Holder>> {
         let peers = self.0.lock();
         peers.iter().filter(|peer| peer.verdicts.lock().is_empty()).map(|peer| peer.clone() as _).collect()
+    }
+
+    fn are_any(&self) -> bool {
+        !self.0.lock().is_empty()
     }
 }
 
@@ -326,13 +330,35 @@ fn a_primary_sends_its_standby_a_missing_file_when_that_has_come_and_does_not_re
     assert_eq!(asked.ranges_asked.load(Relaxed), 0);
 }
 
-/// Answers only when it is told to.
+#[test]
+fn a_standby_does_not_ask_its_primary_for_files_that_have_come_from_the_store() {
+    let (scene, standby) = (Scene::new(), Worker::new(ROOMY));
+    let (mut near, far) = std::os::unix::net::UnixStream::pair().unwrap();
+    std::thread::scope(|scope| {
+        // It lacks those files, and would fail if it were asked.
+        scope.spawn(|| scene.lazy.serve(&mut near).unwrap());
+        let (mut fetch, transfer) = (Fetch::begin(far, &standby.folder).unwrap(), Transfer::default());
+        let files = fetch.snapshot().view().missing();
+        let stored = Vec::from_iter(files.iter().filter(|file| scene.part.stores(file)).cloned());
+        assert!(!stored.is_empty());
+        scene.runtime.block_on(scene.part.fetch(stored, &Transfer::default())).unwrap();
+        fetch.take_in_turn(files, &transfer).unwrap();
+        assert_eq!(transfer.done_bytes.load(Relaxed), transfer.total_bytes.load(Relaxed));
+        assert!(fetch.end().view().has_all_files());
+    });
+}
+
+/// Answers only when it is told to. Each backlog holds its second part.
 #[derive(Default)]
-struct Held(Mutex<Vec<(Vec<RemoteRange>, Reply)>>);
+struct Held(Mutex<Vec<(Vec<RemoteRange>, Reply)>>, Arc<()>);
 
 impl Remote for Held {
     fn fetch(&self, ranges: Vec<RemoteRange>, _: bool, reply: Reply) {
         self.0.lock().push((ranges, reply));
+    }
+
+    fn note_backlog(&self) -> tarn_segments::Backlogged {
+        Box::new(self.1.clone())
     }
 }
 
@@ -364,4 +390,24 @@ fn rows_of_missing_files_are_read_far_ahead_and_come_in_any_order() {
     verify(&mut state, 200..8200, 1).unwrap();
     assert_eq!(state.stats().awaited_reads, 100);
     answer(second);
+}
+
+#[test]
+fn a_state_tells_of_its_backlog_until_it_has_taken_that_input_or_gone() {
+    let scene = Scene::new();
+    let (mut state, held) = (scene.open(), Arc::<Held>::default());
+    verify(&mut state, KEYS - 100..KEYS, 1).unwrap();
+    scene.worker.folder.set_remote(held.clone());
+    let backlogs = || Arc::strong_count(&held.1) - 1;
+    read_ahead(&mut state, 0..10);
+    state.pass(1);
+    assert_eq!(backlogs(), 0);
+    (0..20).for_each(|input| read_ahead(&mut state, 100 * input..100 * (input + 1)));
+    assert_eq!(backlogs(), 1);
+    state.pass(20);
+    assert_eq!(backlogs(), 0);
+    read_ahead(&mut state, 0..2000);
+    assert_eq!(backlogs(), 1);
+    drop(state);
+    assert_eq!(backlogs(), 0);
 }

@@ -8,7 +8,6 @@ use tarn_state::{Checkpoints, Folder, Scrub, Snapshot, SpreadCheckpoints};
 use tempfile::TempDir;
 
 const TASK: TaskId = TaskId(0);
-/// With so many stores, a file is nearly always in another than its task's own.
 const STORES: usize = 32;
 
 /// It has a few files that are large enough to be scattered.
@@ -44,7 +43,7 @@ async fn scattered_files_are_restored_lent_used_again_mended_and_pruned() {
     let store = stores.of(TASK).clone().with_full_scrub();
     store.upload(TASK, tick(1, 1), Tick::ZERO, &snapshot, META).await.unwrap();
     let elsewhere = objects_in(&dirs[1..]);
-    assert!(!elsewhere.is_empty());
+    assert!(dirs[1..5].iter().all(|dir| files_under(dir.path()).len() == 1), "the stores take turns");
     assert_restores(&stores, tick(1, 1), &snapshot).await;
     let part = store.part(TASK, tick(1, 1)).await.unwrap();
     part.find(snapshot.view().segments()).await.unwrap();

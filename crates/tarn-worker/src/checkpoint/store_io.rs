@@ -59,7 +59,7 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Up
 /// Sorts an object store's failure as a connector would.
 pub(crate) fn sort<T>(outcome: tarn_state::Result<T>) -> tarn_connectors::Result<T> {
     unless_disk(outcome).map_err(|error| match error {
-        tarn_state::Error::Checkpoint { .. } | tarn_state::Error::Url { .. } => Error::Fatal(error.to_string()),
+        tarn_state::Error::Checkpoint { .. } | tarn_state::Error::Url { .. } => Error::fatal(error.to_string()),
         _ => Error::Unavailable(error.to_string()),
     })
 }

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::{Body, Message, Piece, TaskMessage, ToStandby};
 use tarn_protocol::worker::{Backpressure, Driver};
-use tarn_protocol::{Assignment, Epoch, Role, TaskId, Tick, TraceEvent, WorkerId};
+use tarn_protocol::{Assignment, Epoch, Halt, Role, TaskId, Tick, TraceEvent, WorkerId};
 use tarn_runtime::job::Instance;
 use tarn_runtime::net::{FromWorker, Phase};
 use tarn_state::{SnapshotId, State, View};
@@ -52,7 +52,7 @@ pub(crate) struct WorkerDriver {
     pub gauges: Gauges,
     pub uploads: Uploads,
     /// Primaries that could not start in this round, and why. The inbox may be full, and this thread cannot wait for it.
-    pub failed_starts: Vec<(Role, String)>,
+    pub failed_starts: Vec<(Role, Halt)>,
     /// Whether so many changes wait for a cut, as when the control store is away, that no more may be made.
     pub needs_cut: bool,
     /// Whether the disk has no room for more of its standbys' changes.
@@ -129,7 +129,7 @@ impl WorkerDriver {
     }
 
     /// Applies and decodes what the primary's standby self had left, and then has its stages load.
-    fn start_until(&mut self, primary: Role, deadline: Instant) -> Result<(), String> {
+    fn start_until(&mut self, primary: Role, deadline: Instant) -> Result<(), Halt> {
         let replica = self.replicas.get_mut(&primary).expect("a primary starts once its state is here");
         replica.apply_until(deadline);
         let meta = if let Startup::Applying(meta) = &replica.startup { Some(meta.clone()) } else { None };
@@ -144,7 +144,7 @@ impl WorkerDriver {
                 let mut stages = TaskRunner::start(&process, &instance, primary, &meta, &replica.repairs, state)?;
                 cache.into_iter().for_each(|cache| stages.use_cache(cache));
                 replica.startup = Startup::Loading(stages);
-                Ok::<(), String>(())
+                Ok::<(), Halt>(())
             })?;
         }
         self.in_touch(primary, |replica| replica.load_until(deadline))

@@ -7,7 +7,7 @@ use crate::restore::snapshot_copy::{self, Source};
 use crate::restore::thin_copy::ThinCopy;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
-use tarn_protocol::{Placement, Role, Tick, WorkerId};
+use tarn_protocol::{Halt, Placement, Role, Tick, WorkerId};
 use tarn_runtime::threads::{BackgroundTask, die};
 use tarn_state::{Precedence, State};
 
@@ -65,7 +65,7 @@ impl Replication for WorkerDriver {
         self.replicas.insert(standby, replica);
     }
 
-    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
+    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, Halt> {
         self.in_touch(primary, |replica| {
             replica.end_loan();
             let (running, state) = replica.at_work().ok_or(NOT_STARTED)?;

@@ -9,7 +9,7 @@ use crate::task::TaskRunner;
 use bytes::Bytes;
 use std::cell::RefCell;
 use tarn_protocol::worker::{Offer, StepResult, Stepping};
-use tarn_protocol::{Assignment, Record, Reliance, Role, TaskId, Tick, Watermark};
+use tarn_protocol::{Assignment, Halt, Record, Reliance, Role, TaskId, Tick, Watermark};
 use tarn_runtime::admission::import::is_unused_import;
 use tarn_runtime::net::{FromWorker, Phase};
 
@@ -65,7 +65,7 @@ impl Stepping for WorkerDriver {
         let running = self.at_work(primary)?.0;
         if let Some(reason) = running.obstacle_to_stopping(&offer) {
             // If the inbox is full, the next round says it again.
-            self.process.inbox.offer(Note::Halt(primary, reason));
+            self.process.inbox.offer(Note::Halt(primary, reason.into()));
             return None;
         }
         let decisions = running.choose(offer);
@@ -87,15 +87,17 @@ impl Stepping for WorkerDriver {
         self.replica(primary).startup.running_mut().into_iter().for_each(|it| it.asking().release_calls(settled));
     }
 
-    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
+    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, Halt> {
         self.pacing.note_step();
         let (running, state) = self.replicas.get_mut(&primary).and_then(Replica::at_work).ok_or(NOT_STARTED)?;
         let (intake, links) = (&mut self.intake, &mut self.links);
         let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
         let answer_pings = || answer_pings.borrow_mut()();
+        let taken_bytes = running.taken_bytes;
         let step = || running.run(state, decisions, frames, &answer_pings);
         let made = stay_in_touch(&self.process, &answer_pings, step)?;
         let (is_live, was_full) = (running.is_live, running.was_full);
+        self.pacing.note_input((running.taken_bytes - taken_bytes) as usize);
         self.pacing.note_backlog(was_full);
         if is_live && !was_full && std::mem::take(&mut self.replica(primary).is_catching_up) {
             self.coordinators.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
@@ -125,7 +127,7 @@ impl Stepping for WorkerDriver {
         self.at_work(primary).map_or(NOT_STARTED.to_owned(), |(running, _)| running.blame(logged, replayed))
     }
 
-    fn check_state(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> Result<(), String> {
+    fn check_state(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> Result<(), Halt> {
         self.at_work(primary).ok_or(NOT_STARTED)?.0.check_state(logged, replayed)
     }
 }

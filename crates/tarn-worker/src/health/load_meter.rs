@@ -20,6 +20,9 @@ pub(crate) struct Waits {
     pub sampled_sleep: Duration,
     /// A step that waits for its rows is asleep too, but that is the disk's doing.
     pub for_rows: Duration,
+    /// Whether a primary's files have yet to come. Its download and the copy to its new standby then crowd the cores, and an
+    /// heir would have the same to do from the start. So no time is said to be lost.
+    pub for_files: bool,
 }
 
 /// Measures the thread that made it.
@@ -31,6 +34,8 @@ pub(crate) struct Meter {
     idle: Duration,
     /// The share of recent periods that was lost.
     usual_loss: f32,
+    /// The part of that which was for want of a core. It rises at once and falls slowly, since such spells last for seconds.
+    pub processor_loss: f32,
 }
 
 impl Meter {
@@ -41,6 +46,7 @@ impl Meter {
             queued_then: time_queued(),
             idle: Duration::ZERO,
             usual_loss: 0.0,
+            processor_loss: 0.0,
         }
     }
 
@@ -84,8 +90,10 @@ impl Meter {
             |time: Duration| (1000.0 * used.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
         let loss = period.saturating_sub(used + ended.idle).div_duration_f32(period);
         self.usual_loss = (ended.usual_loss * 3.0 + loss) / 4.0;
+        let for_core = (loss - waits.for_rows.div_duration_f32(period)).max(0.0);
+        self.processor_loss = for_core.max((ended.processor_loss * 3.0 + for_core) / 4.0);
         LoadReport {
-            lost_percent: (100.0 * loss) as u8,
+            lost_percent: if waits.for_files { 0 } else { (100.0 * loss) as u8 },
             is_behind,
             tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
             ..LoadReport::default()
@@ -108,11 +116,21 @@ mod tests {
     use super::*;
 
     /// The period is so long that whatever the thread did in it rounds to nothing.
+    fn lose_a_period(meter: &mut Meter, for_files: bool) -> LoadReport {
+        meter.since -= Duration::from_secs(1 << 30);
+        meter.take(Vec::new(), Waits { sampled_sleep: Duration::ZERO, for_rows: Duration::ZERO, for_files }, false)
+    }
+
     #[test]
     fn a_period_that_is_wholly_lost_is_said_to_be() {
+        assert_eq!(lose_a_period(&mut Meter::start(), false).lost_percent, 100);
+    }
+
+    #[test]
+    fn a_primary_that_lacks_its_files_is_spared_until_they_have_come_and_its_worker_still_knows_that_it_is_crowded() {
         let mut meter = Meter::start();
-        meter.since -= Duration::from_secs(1 << 30);
-        let effort = meter.take(Vec::new(), Waits { sampled_sleep: Duration::ZERO, for_rows: Duration::ZERO }, false);
-        assert_eq!(effort.lost_percent, 100);
+        assert_eq!([(); 2].map(|()| lose_a_period(&mut meter, true).lost_percent), [0, 0]);
+        assert_eq!(meter.crowding(), 1.0);
+        assert_eq!(lose_a_period(&mut meter, false).lost_percent, 100);
     }
 }

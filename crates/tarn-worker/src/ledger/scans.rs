@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Ledger, Result};
-use tarn_protocol::{Assignment, LedgerKey, Role, TaskId};
+use tarn_protocol::{Assignment, Halt, LedgerKey, Role, TaskId};
 use tarn_runtime::threads::{BackgroundTask, die};
 use tokio::sync::oneshot;
 
@@ -22,12 +22,12 @@ const MEMORY_PER_READ_BYTES: u64 = 32 << 20;
 
 /// One task's share of a scan. The scan ends when no share is left.
 pub(crate) struct Share {
-    pages: oneshot::Receiver<Result<LedgerPages, String>>,
+    pages: oneshot::Receiver<Result<LedgerPages, Halt>>,
     _scan: Arc<BackgroundTask>,
 }
 
 impl Share {
-    pub async fn pages(self) -> Result<LedgerPages, String> {
+    pub async fn pages(self) -> Result<LedgerPages, Halt> {
         self.pages.await.expect("a scan answers each of its shares")
     }
 }

@@ -8,10 +8,10 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_protocol::lending::{Action, Borrower, Coverage, Piece};
+use tarn_protocol::lending::{Action, Borrower, Coverage, Piece, StoredFile};
 use tarn_protocol::{TaskId, Time, WorkerId};
 use tarn_runtime::threads::BackgroundTask;
-use tarn_state::{Holder, Name, Segment, SnapshotId, StoredPart};
+use tarn_state::{FileInfo, Holder, Name, Segment, SnapshotId, StoredPart};
 use tokio::sync::Notify;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,8 +51,9 @@ impl Borrowing {
         let with_object = |file: Arc<Segment>| part.object_name(file.info().name).map(|object| (file, object));
         let files = Vec::from_iter(files.filter_map(with_object));
         let places = files.iter().zip(0..).map(|((file, _), place)| (file.info().name, place)).collect();
-        let sizes_bytes = Vec::from_iter(files.iter().map(|(file, _)| file.info().size_bytes));
-        let borrower = Borrower::new(process.me.id, borrower, &sizes_bytes, process.job.settings.lenders as usize);
+        let stored = |file: &FileInfo| StoredFile { size_bytes: file.size_bytes, store: part.store_of(file.name) };
+        let stored = Vec::from_iter(files.iter().map(|(file, _)| stored(file.info())));
+        let borrower = Borrower::new(process.me.id, borrower, &stored, process.job.settings.lenders as usize);
         let books = Books { tally: (0, borrower.coverage()), borrower, lines: HashMap::new() }.into();
         let (began, has_news) = (Instant::now(), Notify::new());
         let loans = Arc::new(Loans { process: process.clone(), id, files, places, began, books, has_news });
@@ -118,10 +119,12 @@ impl Loans {
         self.places.get(&file).copied()
     }
 
+    /// For a read that needs these bytes. If nobody has them, they are fetched next.
     pub fn holders(&self, file: Name, range: &Range<u64>) -> Vec<Arc<dyn Holder>> {
-        let Books { borrower, lines, .. } = &*self.books.lock();
-        let workers = self.place_of(file).into_iter().flat_map(|place| borrower.holders(place, range));
-        workers.map(|worker| lines[&worker].0.clone() as Arc<dyn Holder>).collect()
+        let Some(place) = self.place_of(file) else { return Vec::new() };
+        let Books { borrower, lines, .. } = &mut *self.books.lock();
+        borrower.on_wanted(place, range);
+        borrower.holders(place, range).map(|worker| lines[&worker].0.clone() as Arc<dyn Holder>).collect()
     }
 
     /// How many lenders it had a moment ago, and what they had.

@@ -1,30 +1,40 @@
 //! A borrower's connection to one lender.
 
 use super::borrowing::Loans;
+use super::bundle::{Bundle, Reader};
 use super::messages::{Answers, Ranges, Reply, Request};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 use tarn_protocol::Member;
 use tarn_runtime::net::{self, CONTROL_BYTES_MAX, Purpose};
 use tarn_runtime::threads::BackgroundTask;
-use tarn_state::{Holder, Name};
+use tarn_state::Holder;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
 
-/// Whoever waits for a read, if anyone does.
-type Reader = Option<oneshot::Sender<Answers>>;
-/// The reads that have been sent, oldest first, each with the files that it names.
-type Unanswered = Mutex<VecDeque<(Vec<Name>, Reader)>>;
+/// How long a read that is in no hurry waits for others. A lender is called late only after five times this.
+const LINGER: Duration = Duration::from_millis(10);
+
+/// The reads that have been sent, oldest first.
+type Unanswered = Mutex<VecDeque<Bundle>>;
+
+struct Queued {
+    request: Request,
+    reader: Reader,
+    may_linger: bool,
+}
 
 pub(super) struct Line {
     lender: Member,
     loans: Weak<Loans>,
     /// The reader bounds its reads, and the borrower its fetches and pings.
-    requests: mpsc::UnboundedSender<(Request, Reader)>,
+    requests: mpsc::UnboundedSender<Queued>,
 }
 
 impl Line {
@@ -58,7 +68,7 @@ impl Line {
 
     /// If the connection has failed, the borrower has been told.
     pub fn send(&self, request: Request) {
-        let _ = self.requests.send((request, None));
+        let _ = self.requests.send(Queued { request, reader: None, may_linger: false });
     }
 
     async fn take_replies(&self, mut input: impl AsyncRead + Unpin, unanswered: &Unanswered) -> Result<()> {
@@ -66,19 +76,18 @@ impl Line {
         loop {
             let (reply, loans) = (net::read(&mut input, CONTROL_BYTES_MAX).await?, self.loans()?);
             match reply {
-                Reply::Fetched(piece) => loans.report(|borrower, _| borrower.on_fetched(worker, piece)),
+                Reply::Fetched(piece) => loans.report(|borrower, now| borrower.on_fetched(now, worker, piece)),
                 Reply::Declined(piece) => loans.report(|borrower, now| borrower.on_declined(now, worker, piece)),
                 Reply::Read(answers) => {
-                    let (files, reader) = unanswered.lock().pop_front().context("it answers what was not asked")?;
-                    ensure!(answers.len() == files.len(), "it does not answer for each range");
-                    let lacking = files.into_iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+                    let bundle = unanswered.lock().pop_front().context("it answers what was not asked")?;
+                    let lacking = bundle.lacking(&answers)?;
                     loans.note(|borrower, now| {
                         borrower.on_answer(now, worker);
-                        let places = lacking.filter_map(|(file, _)| loans.place_of(file));
+                        let places = lacking.into_iter().filter_map(|file| loans.place_of(file));
                         places.for_each(|place| borrower.on_lacking(worker, place));
                     });
                     loans.process.counters.borrowed_reads.add(answers.iter().flatten().count());
-                    let _ = reader.map(|reader| reader.send(answers));
+                    bundle.answer(answers);
                 }
             }
         }
@@ -87,24 +96,38 @@ impl Line {
 
 async fn send(
     mut output: impl AsyncWrite + Unpin,
-    mut queue: mpsc::UnboundedReceiver<(Request, Reader)>,
+    mut queue: mpsc::UnboundedReceiver<Queued>,
     unanswered: &Unanswered,
 ) -> Result<()> {
-    while let Some((request, reader)) = queue.recv().await {
-        match &request {
-            Request::Read(_) if reader.as_ref().is_some_and(oneshot::Sender::is_closed) => continue,
-            Request::Read(ranges) => unanswered.lock().push_back((ranges.iter().map(|it| it.0).collect(), reader)),
-            Request::Fetch { .. } => {}
+    while let Some(first) = queue.recv().await {
+        let (mut bundle, mut next, mut due) = (Bundle::default(), Some(first), Some(Instant::now() + LINGER));
+        while let Some(Queued { request, reader, may_linger }) = next {
+            match request {
+                Request::Read(ranges) => {
+                    bundle.add(ranges, reader);
+                    due = due.filter(|_| may_linger);
+                }
+                Request::Fetch { .. } => net::write(&mut output, &request).await?,
+            }
+            next = match due {
+                _ if bundle.is_full() => None,
+                Some(due) => timeout_at(due, queue.recv()).await.ok().flatten(),
+                None => queue.try_recv().ok(),
+            };
         }
-        net::write(&mut output, &request).await?;
+        if !bundle.is_empty() {
+            let request = Request::Read(bundle.ranges());
+            unanswered.lock().push_back(bundle);
+            net::write(&mut output, &request).await?;
+        }
     }
     Ok(())
 }
 
 impl Holder for Line {
-    fn read(&self, ranges: Ranges) -> BoxFuture<'static, Result<Answers, String>> {
+    fn read(&self, ranges: Ranges, may_linger: bool) -> BoxFuture<'static, Result<Answers, String>> {
         let (reader, answers) = oneshot::channel();
-        let _ = self.requests.send((Request::Read(ranges), Some(reader)));
+        let _ = self.requests.send(Queued { request: Request::Read(ranges), reader: Some(reader), may_linger });
         answers.map_err(|_| "the lender has been given up".to_owned()).boxed()
     }
 

@@ -1,6 +1,7 @@
 //! A worker's two sides of [lending](tarn_protocol::lending): it borrows for its replicas that lack files, and lends to others'.
 
 mod borrowing;
+mod bundle;
 pub(crate) mod lender;
 mod line;
 mod messages;
@@ -65,5 +66,9 @@ impl Lending {
 impl Holders for Lending {
     fn of(&self, file: Name, range: &Range<u64>) -> Vec<Arc<dyn Holder>> {
         self.borrowed().iter().flat_map(|loans| loans.holders(file, range)).collect()
+    }
+
+    fn are_any(&self) -> bool {
+        self.borrowed().iter().any(|loans| loans.tally().0 > 0)
     }
 }

@@ -40,9 +40,10 @@ pub(crate) fn take(
     let timer_bytes: usize = primaries().map(TaskRunner::timer_bytes).sum();
     process.pool.leave_room_for(timer_bytes + headroom.review(resident_bytes().unwrap_or(0)));
     let is_behind = primaries().any(TaskRunner::is_behind);
+    let for_files = driver.replicas.values().any(Replica::leads_without_files);
     let running =
         driver.replicas.iter_mut().filter_map(|(role, replica)| Some((role.task, replica.startup.running_mut()?)));
-    let mut waits = Waits { sampled_sleep: process.activity.take_sleep(), for_rows: Duration::ZERO };
+    let mut waits = Waits { sampled_sleep: process.activity.take_sleep(), for_rows: Duration::ZERO, for_files };
     let account = |(task, running): (_, &mut TaskRunner)| {
         waits.for_rows += std::mem::take(&mut running.reading);
         (task, std::mem::take(&mut running.stepping))
@@ -63,11 +64,8 @@ pub(crate) fn take(
             .account(process.disk_probe.is_stuck() || !is_member && process.disk_probe.has_held_task_up()),
     );
     process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
-    let mut effort = LoadReport { sizes, footprints, disk, ..meter.take(stepping, waits, is_behind) };
-    // Its own download and the copy to its new standby crowd its cores. An heir would have the same to do, from the start.
-    if driver.replicas.values().any(Replica::leads_without_files) {
-        effort.lost_percent = 0;
-    }
+    let effort = LoadReport { sizes, footprints, disk, ..meter.take(stepping, waits, is_behind) };
+    worker.on_processor_loss(meter.processor_loss.into());
     driver.coordinators.mention(FromWorker::LoadReport(Box::new(effort)));
     if let Some(tallies) = worker.tallies(process.clock.now()) {
         driver.coordinators.mention(FromWorker::Tallies(tallies));

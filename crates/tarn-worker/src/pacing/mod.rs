@@ -9,7 +9,7 @@ pub(crate) use pacer::{Frames, Size};
 use super::net::urgency::{Urgencies, Urgency};
 use pacer::{Intervals, Pacer};
 use std::time::{Duration, Instant};
-use step_budget::ROUND_TIME;
+use step_budget::{ROUND_BYTES, ROUND_TIME};
 use tarn_runtime::job::Job;
 use trickle::Trickle;
 
@@ -63,6 +63,8 @@ pub(crate) struct Pacing {
     recovery_writes_from: Instant,
     is_step_time: bool,
     first_step_at: Option<Instant>,
+    /// The input of this round's steps.
+    taken_bytes: usize,
     has_backlog: bool,
     awaits_standbys: bool,
 }
@@ -85,6 +87,7 @@ impl Pacing {
             recovery_writes_from: now,
             is_step_time: true,
             first_step_at: None,
+            taken_bytes: 0,
             has_backlog: false,
             awaits_standbys: false,
         }
@@ -137,11 +140,16 @@ impl Pacing {
 
     /// Whether this round may start another task's steps.
     pub fn has_time(&self) -> bool {
-        self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME)
+        let is_full = self.taken_bytes >= ROUND_BYTES && !self.pacer.has_period() && !self.is_recovering;
+        !is_full && self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME)
     }
 
     pub fn note_step(&mut self) {
         self.first_step_at.get_or_insert_with(Instant::now);
+    }
+
+    pub fn note_input(&mut self, size_bytes: usize) {
+        self.taken_bytes += size_bytes;
     }
 
     /// Notes whether some work was left for the next round.
@@ -154,6 +162,7 @@ impl Pacing {
     pub fn end_steps(&mut self, started: Instant, has_more: bool, records: u64) -> Round {
         let is_busy = has_more | std::mem::take(&mut self.has_backlog);
         let has_stepped = self.first_step_at.take().is_some();
+        self.taken_bytes = 0;
         self.trickle.iter_mut().for_each(|trickle| trickle.note_round(has_stepped, records));
         // A replay steps at any time, and must not keep putting off the live tasks' turn.
         if has_stepped && self.is_step_time {

@@ -12,11 +12,12 @@ const STEP_TIME: Duration = Duration::from_millis(4);
 const PRIMARIES_AT_FULL_STEP: u32 = 8;
 /// A round that has lasted this long starts no more steps.
 pub(crate) const ROUND_TIME: Duration = STEP_TIME.saturating_mul(PRIMARIES_AT_FULL_STEP);
+/// Nor does one that has taken this much, if the next can follow at once. Output waits for several rounds of every worker.
+pub(crate) const ROUND_BYTES: usize = 2 * STEP_BYTES_MAX;
 /// Large enough that a round's fixed cost is small, and less for a source, so that in a backlog the tasks downstream drain
-/// faster than it fills them. The source's step then sets the size of all the others. A saturated job's longest gap in
-/// output grows in proportion. `journal/one-loop.md` has what larger steps gain.
-pub(crate) const STEP_BYTES_MAX: usize = 192 << 10;
-const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
+/// faster than it fills them. The source's step then sets the size of all the others. `journal/short-queues.md` has the figures.
+pub(crate) const STEP_BYTES_MAX: usize = 512 << 10;
+const SOURCE_STEP_BYTES_MAX: usize = 240 << 10;
 /// From this many on, the stages' own limit holds.
 pub(crate) const STEP_TIMERS_MAX: usize = 16_384;
 /// What a step may take after a lull.

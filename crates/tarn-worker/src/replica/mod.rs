@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_plan::program::BroadcastCache;
 use tarn_protocol::worker::Backpressure;
-use tarn_protocol::{Repairs, Role, Tick};
+use tarn_protocol::{Halt, Repairs, Role, Tick};
 use tarn_runtime::threads::{BackgroundTask, die};
 use tarn_state::{Graft, Mark, Scrub, Snapshot, State};
 
@@ -136,7 +136,7 @@ impl Replica {
     }
 
     /// Lets stages that are loading go on, and lets them run once they are done. An error ends them.
-    pub fn load_until(&mut self, deadline: Instant) -> Result<(), String> {
+    pub fn load_until(&mut self, deadline: Instant) -> Result<(), Halt> {
         self.startup = match std::mem::take(&mut self.startup) {
             Startup::Loading(mut stages) => {
                 let state = self.state.as_mut().expect("a primary starts once its state is here");

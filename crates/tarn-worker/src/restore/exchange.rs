@@ -16,7 +16,7 @@ use std::time::Duration;
 use tarn_connectors::Error;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
-use tarn_protocol::{Epoch, TaskId, Tick, VertexId, wire};
+use tarn_protocol::{Epoch, Halt, TaskId, Tick, VertexId, wire};
 use tarn_runtime::job::Instance;
 use tarn_runtime::threads::die;
 use tarn_state::Checkpoints;
@@ -81,8 +81,8 @@ impl Exchange {
     /// Runs `deal` on a thread of its own, and stores the rows that it puts.
     pub async fn write<T: Send + 'static>(
         &self,
-        deal: impl FnOnce(Put<'_>) -> Result<T, String> + Send + 'static,
-    ) -> Result<T, String> {
+        deal: impl FnOnce(Put<'_>) -> Result<T, Halt> + Send + 'static,
+    ) -> Result<T, Halt> {
         let _turn = DEALERS.acquire().await;
         let size_max_bytes = (self.process.job.usable_memory_bytes() as usize / 64).min(CHUNK_BYTES_MAX);
         let (sender, mut chunks) = mpsc::channel(1);
@@ -111,7 +111,7 @@ impl Exchange {
         self.call(|| self.store.write_exchanged(self.epoch, &self.name, &index)).await.map(|()| outcome)
     }
 
-    async fn write_chunk(&self, rows: Chunk) -> Result<Vec<Section>, String> {
+    async fn write_chunk(&self, rows: Chunk) -> Result<Vec<Section>, Halt> {
         let (chunk, mut end): (u64, _) = (rand::random(), 0);
         let sections = Vec::from_iter(rows.iter().map(|(heir, rows)| {
             let start = end;
@@ -123,7 +123,7 @@ impl Exchange {
     }
 
     /// Waits until the task has been dealt, and gives the sections for one heir.
-    pub async fn await_sections(&self, heir: u32) -> Result<Vec<Section>, String> {
+    pub async fn await_sections(&self, heir: u32) -> Result<Vec<Section>, Halt> {
         let mut interval = LOOK_INTERVALS[0];
         let index = loop {
             match self.read(&self.name, None).await? {
@@ -138,7 +138,7 @@ impl Exchange {
     }
 
     /// Sends the rows of each section, after whether they are for all, for as long as they are taken.
-    pub async fn read_sections(&self, sections: Vec<Section>, to: mpsc::Sender<(bool, Bytes)>) -> Result<(), String> {
+    pub async fn read_sections(&self, sections: Vec<Section>, to: mpsc::Sender<(bool, Bytes)>) -> Result<(), Halt> {
         let mut reads = stream::iter(sections).map(|section| self.read_section(section)).buffered(READS_AT_ONCE);
         while let Some(rows) = reads.try_next().await?
             && to.send(rows).await.is_ok()
@@ -146,10 +146,7 @@ impl Exchange {
         Ok(())
     }
 
-    pub async fn read_section(
-        &self,
-        Section { heir, chunk, range, checksum }: Section,
-    ) -> Result<(bool, Bytes), String> {
+    pub async fn read_section(&self, Section { heir, chunk, range, checksum }: Section) -> Result<(bool, Bytes), Halt> {
         match self.read(&self.name_of(chunk), Some(range)).await? {
             Some(rows) if crc32c::crc32c(&rows) == checksum => Ok((heir.is_none(), rows)),
             _ => self.give_up().await,
@@ -157,20 +154,21 @@ impl Exchange {
     }
 
     /// Without the index, the next start waits for the rows to be dealt again.
-    async fn give_up<T>(&self) -> Result<T, String> {
+    async fn give_up<T>(&self) -> Result<T, Halt> {
         let task = self.task;
         self.call(|| self.store.remove_exchanged(self.epoch, &self.name)).await?;
         Err(format!(
             "the checkpoint store has lost or damaged the rows of former task {task} on their way to new tasks"
-        ))
+        )
+        .into())
     }
 
-    async fn read(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>, String> {
+    async fn read(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>, Halt> {
         let bytes = self.call(|| self.store.read_exchanged(self.epoch, name, range.clone())).await?;
         Ok(bytes.inspect(|bytes| self.process.counters.downloaded_bytes.add(bytes.len())))
     }
 
-    async fn call<T, F: Future<Output = tarn_state::Result<T>>>(&self, call: impl Fn() -> F) -> Result<T, String> {
+    async fn call<T, F: Future<Output = tarn_state::Result<T>>>(&self, call: impl Fn() -> F) -> Result<T, Halt> {
         let attempt = || async { unless_disk(call().await).map_err(|error| Error::Unavailable(error.to_string())) };
         self.process.doubts.during(Store::Checkpoints, persist("exchange rows with other tasks", attempt)).await
     }

@@ -10,7 +10,7 @@ use crate::checkpoint::store_io::off_the_loop;
 use crate::inbox::Note;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::{Epoch, Record, Role, Tick};
+use tarn_protocol::{Epoch, Halt, Record, Role, Tick};
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::BackgroundTask;
 use tarn_state::{Checkpoints, Graft, Snapshot, SnapshotId, StoredPart, Transfer};
@@ -88,7 +88,7 @@ async fn prepare(
     primary: Role,
     id: SnapshotId,
     store: &Checkpoints,
-) -> Result<Option<(Arc<StoredPart>, Snapshot)>, String> {
+) -> Result<Option<(Arc<StoredPart>, Snapshot)>, Halt> {
     let transfer = Transfer::default();
     let _tally = Tally(process, &transfer);
     let part = Arc::new(download(process, id, "read a checkpoint", || store.part(id.task, id.tick)).await?);
@@ -109,12 +109,7 @@ async fn prepare(
     Ok(Some((part, snapshot)))
 }
 
-async fn fill(
-    process: &Arc<Process>,
-    id: SnapshotId,
-    part: &Arc<StoredPart>,
-    snapshot: &Snapshot,
-) -> Result<(), String> {
+async fn fill(process: &Arc<Process>, id: SnapshotId, part: &Arc<StoredPart>, snapshot: &Snapshot) -> Result<(), Halt> {
     tracing::info!("task {} had not followed checkpoint {}, and goes over to that one's files", id.task, id.tick);
     process.stored_files.add(part);
     let transfer = process.pending_metrics.lock().begin(id.task, Work::Download);

@@ -9,7 +9,7 @@ use crate::lending::Borrowing;
 use crate::restore::loading::{Tally, download};
 use std::collections::HashSet;
 use std::sync::Arc;
-use tarn_protocol::TaskId;
+use tarn_protocol::{Halt, TaskId};
 use tarn_runtime::status::Work;
 use tarn_state::{Name, Segment, Snapshot, SnapshotId, StoredPart};
 
@@ -64,7 +64,7 @@ impl LazyCopy {
     }
 
     /// Downloads the rest, and keeps it as the local copy `id`. An error means that a file which the state has is lost.
-    pub async fn fill(self, process: &Arc<Process>, id: SnapshotId) -> Result<(), String> {
+    pub async fn fill(self, process: &Arc<Process>, id: SnapshotId) -> Result<(), Halt> {
         let transfer = process.pending_metrics.lock().begin(id.task, Work::Download);
         let (_tally, mut wanted) = (Tally(process, &transfer), self.snapshot.view().missing());
         loop {

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Repairs, Role, TaskId, Tick, unrestorable};
+use tarn_protocol::{Halt, Repairs, Role, TaskId, Tick};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
@@ -85,7 +85,7 @@ pub(crate) async fn load(
     instance: &Instance,
     id: SnapshotId,
     transfer: &Transfer,
-) -> Result<(State, Bytes), String> {
+) -> Result<(State, Bytes), Halt> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     fetch_and_open(process, id, &part, &snapshot, transfer, false).await
 }
@@ -97,7 +97,7 @@ pub(crate) async fn load_lazily(
     (heir, id): (TaskId, SnapshotId),
     transfer: &Transfer,
     reads_no_rows: impl AsyncFnOnce(Bytes) -> bool,
-) -> Result<((State, Bytes), Option<LazyCopy>), String> {
+) -> Result<((State, Bytes), Option<LazyCopy>), Halt> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     if is_worthwhile(process, &snapshot, true, |file| part.stores(file))
         && reads_no_rows(download(process, id, "read a checkpoint", || part.meta()).await?).await
@@ -109,7 +109,7 @@ pub(crate) async fn load_lazily(
     Ok((fetch_and_open(process, id, &part, &snapshot, transfer, false).await?, None))
 }
 
-pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
+pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, Halt> {
     download(process, id, "read a checkpoint", || instance.checkpoints.of(id.task).meta(id.task, id.tick)).await
 }
 
@@ -119,9 +119,9 @@ pub(super) async fn download<T, F: Future<Output = tarn_state::Result<T>>>(
     id: SnapshotId,
     what: &'static str,
     call: impl Fn() -> F,
-) -> Result<T, String> {
+) -> Result<T, Halt> {
     let answer = process.doubts.during(Store::Checkpoints, persist(what, || call().map(sort))).await;
-    answer.map_err(|why| unrestorable(id.task, why))
+    answer.map_err(|why| Halt::unrestorable(id.task, why))
 }
 
 /// Reads a task's part, and takes up those of its files that this disk has.
@@ -130,7 +130,7 @@ async fn locate(
     instance: &Instance,
     id: SnapshotId,
     transfer: &Transfer,
-) -> Result<(Arc<StoredPart>, Snapshot), String> {
+) -> Result<(Arc<StoredPart>, Snapshot), Halt> {
     let (store, _tally) = (instance.checkpoints.of(id.task), Tally(process, transfer));
     let part = download(process, id, "read a checkpoint", || store.part(id.task, id.tick)).await?;
     let snapshot =
@@ -149,7 +149,7 @@ async fn open(
     transfer: &Transfer,
     is_suspect: bool,
     lazy: Option<&mut Option<LazyCopy>>,
-) -> Result<(State, Bytes), String> {
+) -> Result<(State, Bytes), Halt> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     let keep = || {
         let (local, snapshot) = (process.local.clone(), snapshot.clone());
@@ -177,7 +177,7 @@ async fn open_lazily(
     snapshot: &Snapshot,
     lazy: &LazyCopy,
     transfer: &Transfer,
-) -> Result<Option<(State, Bytes)>, String> {
+) -> Result<Option<(State, Bytes)>, Halt> {
     tracing::info!("task {}'s checkpoint is not all on this disk, and it starts before the rest has come", id.task);
     let _tally = Tally(process, transfer);
     let missing = |is_awaited| snapshot.view().missing().into_iter().filter(move |it| lazy.awaits(it) == is_awaited);
@@ -203,7 +203,7 @@ async fn fetch_and_open(
     snapshot: &Snapshot,
     transfer: &Transfer,
     is_suspect: bool,
-) -> Result<(State, Bytes), String> {
+) -> Result<(State, Bytes), Halt> {
     let meta = download(process, id, "read a checkpoint", || part.meta()).await?;
     let (_tally, mut is_local) = (Tally(process, transfer), true);
     if snapshot.size_bytes() == 0 {
@@ -228,7 +228,7 @@ async fn open_snapshot(
     id: SnapshotId,
     snapshot: Snapshot,
     is_suspect: bool,
-) -> Result<Option<State>, String> {
+) -> Result<Option<State>, Halt> {
     let (local, pool) = (process.local.clone(), process.pool.clone());
     let opened = off_the_loop(process, move || {
         local.open(&snapshot, || {
@@ -241,7 +241,7 @@ async fn open_snapshot(
     opened.await.map_err(|error| match error.unsoundness() {
         Some(reason) => {
             let why = format!("checkpoint {} matches its checksums, but cannot be opened: {reason}", id.tick);
-            unrestorable(id.task, why)
+            Halt::unrestorable(id.task, why)
         }
         None => die(error),
     })

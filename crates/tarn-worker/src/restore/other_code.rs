@@ -6,7 +6,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use tarn_plan::program::{Legacy, Plan};
 use tarn_plan::task_meta::TaskMeta;
-use tarn_protocol::{Assignment, Role, Tick, meta_of_part, part_with_meta};
+use tarn_protocol::{Assignment, Halt, Role, Tick, meta_of_part, part_with_meta};
 use tarn_runtime::admission::own_code_of;
 use tarn_runtime::job::{Instance, Job, plan_of};
 use tarn_runtime::threads::die;
@@ -34,7 +34,7 @@ pub(super) async fn vet(
     primary: Role,
     former: Option<Maker>,
     (mut state, part): (State, Option<Bytes>),
-) -> Result<(State, Option<Bytes>), String> {
+) -> Result<(State, Option<Bytes>), Halt> {
     let Some((Maker { plan: former, is_same_code }, part)) = former.zip(part.clone()) else { return Ok((state, part)) };
     let check = move || {
         let mut meta: TaskMeta = postcard::from_bytes(&meta_of_part(&part)?).map_err(|error| error.to_string())?;

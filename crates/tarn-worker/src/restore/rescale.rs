@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 use tarn_plan::program::{Forebear, Legacy, Plan, Stages};
 use tarn_plan::task_meta::{Began, TaskMeta};
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Repairs, Role, TaskId, Tick, Version, meta_at_rest};
+use tarn_protocol::{Halt, Repairs, Role, TaskId, Tick, Version, meta_at_rest};
 use tarn_runtime::admission::import::is_import;
 use tarn_runtime::admission::own_code_of;
 use tarn_runtime::job::Instance;
@@ -110,7 +110,7 @@ pub(crate) async fn inherit(
 
 impl Heir {
     /// Fetches what each forebear has left while the one before is sifted, on a thread of its own because stages cannot move.
-    async fn gather(self, checkpoint: SnapshotId, lazy: &mut Option<LazyCopy>) -> Result<Inheritance, String> {
+    async fn gather(self, checkpoint: SnapshotId, lazy: &mut Option<LazyCopy>) -> Result<Inheritance, Halt> {
         let (vertex, index) = self.process.job.topology.locate(self.role.task);
         let mut forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
         let is_lost = |task| self.repairs.lost_states.contains(&task) || self.repairs.lost_parts.contains(&task);
@@ -133,7 +133,7 @@ impl Heir {
             let (heir, id) = (&self, SnapshotId { task, ..checkpoint });
             async move {
                 let meta = meta_at_rest(&read_part(&heir.process, &heir.instance, id).await?)?;
-                Ok::<_, String>((task, (heir.exchange(task).await_sections(index).await?, meta)))
+                Ok::<_, Halt>((task, (heir.exchange(task).await_sections(index).await?, meta)))
             }
         };
         let others = forebears.iter().filter(|it| it.dealer.is_some_and(|dealer| dealer != index));
@@ -170,7 +170,7 @@ impl Heir {
         forebears: &[Forebear],
         index: u32,
         checkpoint: SnapshotId,
-    ) -> Result<Vec<Bytes>, String> {
+    ) -> Result<Vec<Bytes>, Halt> {
         let siblings_of = |forebear: &Forebear| self.process.job.plan.siblings(forebear.task, &self.former);
         let Some(own) = forebears.first().filter(|_| !self.is_same_logic).map(siblings_of) else {
             return Ok(Vec::new());
@@ -206,7 +206,7 @@ impl Heir {
     }
 
     /// A forebear's rows and its meta.
-    async fn load(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), String> {
+    async fn load(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), Halt> {
         let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
         let id = SnapshotId { task: forebear.task, ..checkpoint };
         match load(&self.process, &self.instance, id, &transfer).await {
@@ -231,7 +231,7 @@ impl Heir {
         forebear: &Forebear,
         checkpoint: SnapshotId,
         lazy: &mut Option<LazyCopy>,
-    ) -> Result<(State, Bytes), String> {
+    ) -> Result<(State, Bytes), Halt> {
         let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
         let (heir, ids) = (self.clone(), (self.role.task, SnapshotId { task: forebear.task, ..checkpoint }));
         let reads_no_rows = async move |part: Bytes| {
@@ -264,7 +264,7 @@ impl Heir {
     }
 
     /// Deals a forebear's rows to its other heirs, and gives it back.
-    async fn deal(&self, former: TaskId, (mut state, meta): (State, Bytes)) -> Result<(State, Bytes), String> {
+    async fn deal(&self, former: TaskId, (mut state, meta): (State, Bytes)) -> Result<(State, Bytes), Halt> {
         let heir = self.clone();
         let deal = move |put: Put<'_>| {
             let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
@@ -285,7 +285,7 @@ impl Heir {
         mut forebears: mpsc::Receiver<Left>,
         siblings: &BTreeSet<TaskId>,
         mut types: Vec<Bytes>,
-    ) -> Result<Inheritance, String> {
+    ) -> Result<Inheritance, Halt> {
         let has_other_logic = self.has_other_logic();
         let Heir { process, instance, role, former, is_same_code, stages: heirs, part: _part, .. } = self;
         let setting = setting_of(&process, &instance, role);

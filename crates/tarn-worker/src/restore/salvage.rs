@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use tarn_plan::task_meta::{Began, TaskMeta};
-use tarn_protocol::{Repairs, TaskId, emptied_part, meta_of_part, part_between};
+use tarn_protocol::{Halt, Repairs, TaskId, emptied_part, meta_of_part, part_between};
 use tarn_runtime::job::Instance;
 use tarn_state::SnapshotId;
 
@@ -29,13 +29,13 @@ pub(crate) async fn meta_of_lost(
     instance: &Instance,
     id: SnapshotId,
     repairs: &Repairs,
-    reason: String,
-) -> Result<Bytes, String> {
+    reason: Halt,
+) -> Result<Bytes, Halt> {
     if repairs.lost_parts.contains(&id.task) {
         return Ok(blank_meta(instance, Bytes::new()));
     }
     repairs.lost_states.contains(&id.task).then_some(()).ok_or(reason)?;
-    meta_of_part(&part_without_state(id.task, &read_part(process, instance, id).await?, Bytes::new())?)
+    Ok(meta_of_part(&part_without_state(id.task, &read_part(process, instance, id).await?, Bytes::new())?)?)
 }
 
 fn blank_meta(instance: &Instance, stages: Bytes) -> Bytes {
@@ -49,7 +49,7 @@ pub(crate) async fn part_anew(
     id: SnapshotId,
     repairs: &Repairs,
     stages: Bytes,
-) -> Result<Bytes, String> {
+) -> Result<Bytes, Halt> {
     tracing::warn!("task {} goes on without its part of the checkpoint, as the waiver allows", id.task);
     let topology = &process.job.topology;
     let mut neighbours = [topology.producers(id.task), topology.consumers(id.task)].concat();
@@ -57,7 +57,7 @@ pub(crate) async fn part_anew(
     let read =
         |task| async move { read_part(process, instance, SnapshotId { task, ..id }).await.map(|part| (task, part)) };
     let parts: BTreeMap<_, _> = stream::iter(neighbours).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-    part_between(topology, id.task, &parts, blank_meta(instance, stages))
+    Ok(part_between(topology, id.task, &parts, blank_meta(instance, stages))?)
 }
 
 fn encode(meta: &TaskMeta) -> Bytes {

@@ -6,12 +6,13 @@
 
 use super::graft::{Checkpointed, Grafting};
 use super::lazy_copy::{self, LazyCopy};
+use super::loading::Tally;
 use super::thin_copy::Joining;
 use crate::Process;
 use crate::inbox::Note;
 use anyhow::{Context, Result};
-use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
@@ -24,10 +25,10 @@ use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
 use tarn_runtime::net::{self, Purpose};
 use tarn_runtime::status::Work;
-use tarn_runtime::threads::die;
+use tarn_runtime::threads::{BackgroundTask, die};
 use tarn_state::{
-    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Precedence, Snapshot, SnapshotId, State,
-    StoredPart, Transfer,
+    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Precedence, Segment, Snapshot, SnapshotId,
+    State, StoredPart, Transfer,
 };
 
 /// A copy that stands still for this long starts again.
@@ -36,6 +37,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// within these bounds. Its worker's link may be full of a download.
 const STORE_PATIENCE_DIVISOR: f64 = 8.0;
 const STORE_PATIENCE_SECONDS: (f64, f64) = (1.0, 10.0);
+/// How many files a new standby downloads at once, beside those that its primary sends.
+const HELPING_FILES_MAX: usize = 4;
 
 pub(crate) type Kept = Shared<BoxFuture<'static, tarn_state::Result<Snapshot>>>;
 
@@ -180,13 +183,13 @@ pub(crate) async fn copy(
         let part = checkpoint.filter(|_| is_lazy).and_then(|it| read_part(process, standby.task, it, fetch.snapshot()));
         if let Some(thin) = &thin {
             part.iter().for_each(|part| thin.hold(process, part, fetch.snapshot()));
-            fetch.take(|file| part.as_ref().is_none_or(|part| lazy_copy::is_awaited(part, file)), &transfer)?;
+            take_awaited(process, &mut fetch, part.as_ref(), &transfer)?;
             process.inbox.post(Note::Loaded(standby, Box::new(open(process, fetch.snapshot(), opener)?)));
             thin.end();
             return Ok(fetch.end());
         }
         let lazy = part.and_then(|part| LazyCopy::begin(process, standby.task, &part, fetch.snapshot(), false));
-        fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
+        take_awaited(process, &mut fetch, lazy.as_ref().map(|it| &it.part), &transfer)?;
         let mut state = open(process, fetch.snapshot(), opener)?;
         *marking.lock() = fetch.is_shortened().then(|| state.mark());
         process.counters.returned_standbys.add(has_copy.into());
@@ -214,6 +217,35 @@ pub(crate) async fn copy(
     let Some(lazy) = started.lock().take() else { return };
     // The task may have other copies that are whole, so this is no reason to stop the job.
     lazy.fill(&process, source.id).await.unwrap_or_else(|reason| die(reason));
+}
+
+/// Takes the files that a standby cannot start without: all of them, unless a `part` stands in for some. Blocks.
+///
+/// Its primary may be catching up, and have another new standby to serve. So those that the store has come from there too.
+/// The two start at opposite ends, and the standby needs the store for none.
+fn take_awaited(
+    process: &Arc<Process>,
+    fetch: &mut Fetch<HandedOver>,
+    part: Option<&Arc<StoredPart>>,
+    transfer: &Transfer,
+) -> tarn_state::Result<()> {
+    let Some(part) = part else { return fetch.take(|_| true, transfer) };
+    let awaited = fetch.snapshot().view().missing().into_iter().filter(|file| lazy_copy::is_awaited(part, file));
+    let (stored, own): (Vec<_>, Vec<_>) = awaited.partition(|file| part.stores(file));
+    let _helping = BackgroundTask::start(&process.transfers, help(process.clone(), part.clone(), stored.clone()));
+    fetch.take_in_turn(own.into_iter().chain(stored.into_iter().rev()).collect(), transfer)
+}
+
+/// Downloads files in the time that a copy may take, until one fails.
+async fn help(process: Arc<Process>, part: Arc<StoredPart>, files: Vec<Arc<Segment>>) {
+    let (process, part, transfer) = (&process, &part, &Transfer::default());
+    let _tally = Tally(process, transfer);
+    let download = |file: Arc<Segment>| async move {
+        process.pool.slack().admit_bytes(Chore::Rebuild, file.info().size_bytes).await;
+        part.fetch(vec![file], transfer).await
+    };
+    let downloads = stream::iter(Vec::from_iter(files.into_iter().map(download)));
+    let _ = downloads.buffer_unordered(HELPING_FILES_MAX).try_collect::<()>().await;
 }
 
 /// Blocks, but only briefly if the store is away.

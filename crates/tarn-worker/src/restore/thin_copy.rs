@@ -12,7 +12,7 @@ use crate::lending::Borrowing;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tarn_protocol::{Role, Tick};
+use tarn_protocol::{Halt, Role, Tick};
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::{BackgroundTask, die};
 use tarn_state::{Checkpoints, Mark, Segment, Snapshot, SnapshotId, StoredPart, Transfer, View};
@@ -180,12 +180,12 @@ impl Keeper {
     async fn follow(&self, standby: Role, (tick, mark): (Tick, Option<Mark>)) -> Option<(View, Instant)> {
         let followed = self.try_to_follow(standby, SnapshotId { tick, ..self.id }, mark).await;
         let tell =
-            |why: &String| tracing::warn!("task {}'s thin standby does without checkpoint {tick}: {why}", self.id.task);
+            |why: &Halt| tracing::warn!("task {}'s thin standby does without checkpoint {tick}: {why}", self.id.task);
         Some((followed.inspect_err(tell).ok()??, Instant::now()))
     }
 
     /// Even with no mark, the part takes over the files that it shares with earlier ones.
-    async fn try_to_follow(&self, standby: Role, id: SnapshotId, mark: Option<Mark>) -> Result<Option<View>, String> {
+    async fn try_to_follow(&self, standby: Role, id: SnapshotId, mark: Option<Mark>) -> Result<Option<View>, Halt> {
         let (process, transfer) = (&self.process, Transfer::default());
         let _tally = Tally(process, &transfer);
         let part = Arc::new(download(process, id, "read a checkpoint", || self.store.part(id.task, id.tick)).await?);
@@ -212,7 +212,7 @@ impl Keeper {
         self.process.inbox.wake();
     }
 
-    async fn fill_from(&self, part: Arc<StoredPart>, files: Vec<Arc<Segment>>) -> Result<(), String> {
+    async fn fill_from(&self, part: Arc<StoredPart>, files: Vec<Arc<Segment>>) -> Result<(), Halt> {
         let process = &self.process;
         let transfer = process.pending_metrics.lock().begin(self.id.task, Work::Download);
         let (_tally, _borrowing) =

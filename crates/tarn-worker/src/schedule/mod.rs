@@ -17,6 +17,9 @@ const SLICE_TIME: Duration = Duration::from_millis(1);
 const RECOVERY_TIME: Duration = Duration::from_millis(8);
 /// A round that was held up must not be made twice as late by decoding.
 const DECODING_TIME_MAX: Duration = Duration::from_millis(50);
+/// Background work goes by this much of the rounds' time at once, or by one of so many parts if that is more.
+const PART_TIME: Duration = Duration::from_millis(4);
+const PARTS: u32 = 8;
 /// Shares follow the lag, which comes with each tick.
 const SHARING_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -40,14 +43,16 @@ pub(crate) enum Work {
 pub(crate) struct Scheduler {
     slack: Slack,
     shared_at: Time,
-    /// How long this round took before its background work, and until when it has nothing else to do.
+    /// The time of past rounds that has not counted as `worked` yet.
+    unmatched: Duration,
+    /// The time that this round's background work goes by, and until when the round has nothing else to do.
     worked: Duration,
     spare_until: Instant,
 }
 
 impl Scheduler {
     pub fn new(slack: Slack, now: Instant) -> Scheduler {
-        Scheduler { slack, shared_at: Time::ZERO, worked: Duration::ZERO, spare_until: now }
+        Scheduler { slack, shared_at: Time::ZERO, unmatched: Duration::ZERO, worked: Duration::ZERO, spare_until: now }
     }
 
     /// See [`Slack::try_turn`].
@@ -86,6 +91,28 @@ impl Scheduler {
 
     /// Sizes the background work of a round that `started` then, and has nothing else to do until `spare_until`.
     pub fn begin_background(&mut self, started: Instant, spare_until: Instant) {
-        (self.worked, self.spare_until) = (started.elapsed(), spare_until);
+        (self.worked, self.spare_until) = (take_part(&mut self.unmatched, started.elapsed()), spare_until);
+    }
+}
+
+/// Adds a round's time to what background work has yet to match, and takes this round's part of that. A round that is long,
+/// as one with a cut is, would otherwise be made over twice as long again.
+fn take_part(unmatched: &mut Duration, round: Duration) -> Duration {
+    let all = *unmatched + round;
+    let part = all.min(PART_TIME).max(all / PARTS);
+    *unmatched = all - part;
+    part
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_round_is_matched_over_several_and_long_rounds_in_a_row_are_matched_in_full() {
+        let mut unmatched = Duration::ZERO;
+        let mut part_ms = |round_ms| take_part(&mut unmatched, Duration::from_millis(round_ms)).as_millis();
+        assert_eq!([1, 20, 1, 1, 1, 1, 1, 1, 1].map(&mut part_ms), [1, 4, 4, 4, 4, 4, 4, 2, 1]);
+        assert_eq!([32; 100].map(part_ms)[99], 31);
     }
 }

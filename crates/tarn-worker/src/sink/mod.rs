@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tarn_connectors::retry::{self, Backoff};
-use tarn_connectors::{Error, Position, Writer};
+use tarn_connectors::{Error, Opener, Position, Writer};
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::{Commit, Event};
-use tarn_protocol::{Record, Role, Tick};
+use tarn_protocol::{Halt, Record, Role, Tick};
 use tarn_runtime::continuity::former_sinks::check_inherited;
 use tarn_runtime::job::Instance;
 use tarn_runtime::threads::BackgroundTask;
@@ -142,7 +142,7 @@ impl Caller {
     }
 
     /// Kafka's client keeps watch by itself.
-    async fn make_watched(&mut self, call: Call) -> Result<Option<Event>, String> {
+    async fn make_watched(&mut self, call: Call) -> Result<Option<Event>, Halt> {
         if !self.writes_table() {
             return self.make(call).await;
         }
@@ -153,7 +153,7 @@ impl Caller {
         self.process.job.writes_table(self.role.task)
     }
 
-    async fn make(&mut self, call: Call) -> Result<Option<Event>, String> {
+    async fn make(&mut self, call: Call) -> Result<Option<Event>, Halt> {
         let (role, owner_read) = (self.role, self.owner_read.take());
         match call {
             Call::Open => self.open().await.map(Some),
@@ -193,7 +193,7 @@ impl Caller {
     }
 
     /// What to tell the protocol of a call after which the writer has been given `count` frames.
-    async fn conclude(&mut self, outcome: tarn_connectors::Result<Tick>, count: u64) -> Result<Event, String> {
+    async fn conclude(&mut self, outcome: tarn_connectors::Result<Tick>, count: u64) -> Result<Event, Halt> {
         match outcome {
             Ok(settled) => {
                 self.backoff.reset();
@@ -225,13 +225,13 @@ impl Caller {
         }
     }
 
-    async fn open(&mut self) -> Result<Event, String> {
+    async fn open(&mut self) -> Result<Event, Halt> {
         let mut backoff = Backoff::new("open a sink");
         loop {
             let (output, numbered, reading) = (self.instance.stores.output.clone(), Notify::new(), self.read_owner());
-            let role = self.role;
+            let (role, may_stand_in) = (self.role, !self.process.job.topology.settles(self.role.task));
             let open = async {
-                let opened = output.open_telling(role, &numbered).await?;
+                let opened = output.open_for(role, Opener { numbered: &numbered, may_stand_in }).await?;
                 numbered.notify_one();
                 Ok(opened)
             };
@@ -260,7 +260,7 @@ impl Caller {
     }
 
     /// In Kafka a sink inherits its forebear's receipts, and has checked those.
-    async fn check_inherited(&mut self, position: Position) -> Result<(), String> {
+    async fn check_inherited(&mut self, position: Position) -> Result<(), Halt> {
         let (job, instance, sink) = (&self.process.job, &self.instance, (self.role.task, self.writes_table()));
         if !sink.1 && instance.stores.kafka.is_some() {
             return Ok(());
@@ -269,7 +269,7 @@ impl Caller {
         retry::persist("check what earlier versions of the job have committed", check).await
     }
 
-    fn read_owner(&self) -> impl Future<Output = Result<Record, String>> + use<> {
+    fn read_owner(&self) -> impl Future<Output = Result<Record, Halt>> + use<> {
         let claims = &self.instance.stores.claims;
         // Rule 13: a copy of the control store would name its own sinks as the owners just as well.
         let claim = if self.writes_table() { claims.tables.clone() } else { claims.streams.clone() };

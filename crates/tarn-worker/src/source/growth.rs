@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_connectors::retry::persist;
+use tarn_protocol::Halt;
 use tokio::sync::{Notify, watch};
 
 /// How often a task asks though it has had no batch.
@@ -48,7 +49,7 @@ impl Growth {
 
 impl Origin {
     /// Returns once the task has found all its partitions that existed when this was called.
-    pub(super) async fn await_new_partitions(&self, beside: u32) -> Result<(), String> {
+    pub(super) async fn await_new_partitions(&self, beside: u32) -> Result<(), Halt> {
         let mut counts = self.growth.count.subscribe();
         loop {
             let count = *counts.wait_for(|count| *count > 0).await.expect("this holds the sender");

@@ -30,11 +30,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 use tarn_connectors::retry::{Backoff, persist};
-use tarn_connectors::{Batch, Error, Input, InputPosition, Landmark, Message, UNREADABLE};
+use tarn_connectors::{Batch, Error, Input, InputPosition, Landmark, Message};
 use tarn_plan::program::{Fetched, Pace, Share};
 use tarn_plan::task_meta::Positions;
 use tarn_protocol::worker::{Backpressure, Offer, Waits};
-use tarn_protocol::{Role, STORE_LOSS, Tick, Watermark};
+use tarn_protocol::{Cause, Halt, Role, Tick, Watermark};
 use tarn_runtime::decisions::{LoggedRead, Read};
 use tarn_runtime::starting_offsets::Starting;
 use tarn_runtime::status::{PartitionPosition, QUIET_AFTER};
@@ -128,7 +128,7 @@ struct Feed {
     /// Nothing is fetched until this is set.
     is_wanted: Arc<SetOnce<()>>,
     /// Why what follows the last batch that was fetched cannot be read.
-    damage: Arc<OnceLock<String>>,
+    damage: Arc<OnceLock<Halt>>,
     _fetching: BackgroundTask,
 }
 
@@ -425,18 +425,18 @@ impl Source {
     }
 
     /// Fails if a replay has fetched other messages than those of which its step took this [witness](Self::witness).
-    pub fn check_witness(&self, reads: &[Read], witness: u32) -> Result<(), String> {
+    pub fn check_witness(&self, reads: &[Read], witness: u32) -> Result<(), Halt> {
         if self.witness(reads) == Some(witness) {
             return Ok(());
         }
         let kind = if self.origin.process.job.settings.kafka.is_some() { "topic" } else { "stream" };
         let places =
             reads.iter().map(Read::offsets).map(|(number, offsets)| format!("{offsets:?} of partition {number}"));
-        Err(format!(
-            "{STORE_LOSS}: {kind} {:?} has other messages than the job has read, among offsets {}",
+        Err(Halt::store_loss(format!(
+            "{kind} {:?} has other messages than the job has read, among offsets {}",
             self.origin.stream,
             Vec::from_iter(places).join(", ")
-        ))
+        )))
     }
 
     /// Whether all that a step reads has been `logged` or fetched.
@@ -459,13 +459,13 @@ impl Source {
                 // A replay can take no checkpoint first.
                 damage.into_iter().for_each(|reason| self.origin.halt(reason));
                 if partition.has_waited(SHORT_INPUT_PATIENCE) {
-                    self.origin.halt(format!(
-                        "{STORE_LOSS}: the job has read partition {} of {} {:?} up to offset {end}, but it now ends at {}",
+                    self.origin.halt(Halt::store_loss(format!(
+                        "the job has read partition {} of {} {:?} up to offset {end}, but it now ends at {}",
                         read.partition,
                         if self.origin.process.job.settings.kafka.is_some() { "topic" } else { "stream" },
                         self.origin.stream,
                         partition.fetched_end
-                    ));
+                    )));
                 }
                 partition.feed.want();
                 partition.feed.account.urge();
@@ -663,7 +663,7 @@ impl Feed {
 
 impl Origin {
     /// For the event loop, which must not wait for its own inbox. If that is full, the next round says it again.
-    fn halt(&self, reason: String) {
+    fn halt(&self, reason: Halt) {
         self.process.inbox.offer(Note::Halt(self.role, reason));
     }
 
@@ -674,7 +674,7 @@ impl Origin {
         (batches, rest): (mpsc::Sender<(Batch, Receipt)>, Arc<Rest>),
         quiet: Quiet,
         account: Arc<Account>,
-        damage: Arc<OnceLock<String>>,
+        damage: Arc<OnceLock<Halt>>,
     ) {
         if *landmark.lock() == Landmark::default() {
             match persist("read input", || self.starting.landmark_before(&*self.input, &self.stream, partition, offset))
@@ -730,7 +730,7 @@ impl Origin {
                     }
                     next_loan = account.await_room(expected_bytes).await;
                 }
-                (Err(Error::Fatal(reason)), _) if reason.contains(UNREADABLE) => {
+                (Err(Error::Fatal(reason)), _) if reason.cause == Cause::UnreadableInput => {
                     account.end_urge();
                     damage.get_or_init(|| reason);
                     return self.process.inbox.wake();
@@ -804,7 +804,7 @@ impl Origin {
                 let _ = timeout_at(next_multiple_of(DISCOVERY_INTERVAL), self.await_growth(count, index)).await;
             }
         };
-        let Err(reason): Result<std::convert::Infallible, String> = work.await;
+        let Err(reason): Result<std::convert::Infallible, Halt> = work.await;
         self.process.inbox.post(Note::Halt(self.role, reason));
     }
 }

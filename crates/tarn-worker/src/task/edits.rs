@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tarn_plan::edit::{Change, Edit, EditId, Standing};
 use tarn_plan::program::Failure;
-use tarn_protocol::Tick;
+use tarn_protocol::{Halt, Tick};
 use tarn_runtime::decisions::foreign;
 use tarn_runtime::threads::die;
 use tarn_state::{Purge, State};
@@ -93,7 +93,7 @@ impl Edits {
 
     /// Stages the edit that was chosen for this step, if one was. A replay need not repeat that.
     #[cold]
-    pub(super) fn stage(&mut self, state: &mut State) -> Result<(), String> {
+    pub(super) fn stage(&mut self, state: &mut State) -> Result<(), Halt> {
         let chosen = self.next.take_if(|next| matches!(**next, Next::Stage(_, Some(_))));
         let Some(Next::Stage(Edit { id, changes }, Some(tick))) = chosen.map(|next| *next) else { return Ok(()) };
         let mut book = Book::read(id.run, state)?;
@@ -112,7 +112,7 @@ impl Edits {
         (id, tick): (EditId, Tick),
         state: &mut State,
         mut change: impl FnMut(&Change, &mut State) -> Result<Vec<bool>, Failure>,
-    ) -> Result<(), String> {
+    ) -> Result<(), Halt> {
         self.next = None;
         let mut book = Book::read(id.run, state)?;
         let Some((_, Entry::Staged(changes))) = book.entries.remove(&id) else {

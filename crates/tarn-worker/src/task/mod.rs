@@ -31,7 +31,7 @@ use tarn_plan::program::{
 };
 use tarn_plan::task_meta::{Began, TaskMeta};
 use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult, Waits};
-use tarn_protocol::{Backlog, Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
+use tarn_protocol::{Backlog, Cause, Halt, Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
 use tarn_runtime::decisions::{Decisions, InputDetail, NO_TIMERS, Read, Timing, decode, foreign};
 use tarn_runtime::job::Instance;
 use tarn_runtime::net::Ban;
@@ -112,7 +112,7 @@ impl TaskRunner {
         meta: &[u8],
         repairs: &Repairs,
         state: &mut State,
-    ) -> Result<TaskRunner, String> {
+    ) -> Result<TaskRunner, Halt> {
         let job = &process.job;
         let mut meta =
             if meta.is_empty() { TaskMeta::default() } else { postcard::from_bytes(meta).map_err(foreign)? };
@@ -191,7 +191,7 @@ impl TaskRunner {
     }
 
     /// Goes on with what `start` left to be loaded. Returns whether it is ready for its first step.
-    pub fn load_until(&mut self, deadline: Instant, state: &mut State) -> Result<bool, String> {
+    pub fn load_until(&mut self, deadline: Instant, state: &mut State) -> Result<bool, Halt> {
         loop {
             let is_loaded = self.stages.load_slice(state).map_err(stop_job)?;
             state.end_step();
@@ -483,7 +483,7 @@ impl TaskRunner {
         decisions: &[u8],
         frames: &[(TaskId, Bytes)],
         answer_pings: &dyn Fn(),
-    ) -> Result<StepResult, String> {
+    ) -> Result<StepResult, Halt> {
         check_ban(&self.process, self.stage_names())?;
         let (Decisions { elapsed_us, seed, reads, answers, detail, timers_bits, limits }, timing) = decode(decisions)?;
         let timing = self.last_watermark.for_step(timing);
@@ -609,7 +609,7 @@ impl TaskRunner {
         &self.process.job.plan.vertices[self.vertex.0].stages
     }
 
-    fn check_frame_sizes(&self) -> Result<(), String> {
+    fn check_frame_sizes(&self) -> Result<(), Halt> {
         let mut sizes = self.output.written.iter().map(|channel| self.output.channels[*channel].len());
         let Some(size_bytes) = sizes.find(|size_bytes| *size_bytes > FRAME_BYTES_MAX) else { return Ok(()) };
         Err(format!(
@@ -618,7 +618,8 @@ impl TaskRunner {
             self.stage_names().join("\" or \""),
             size_bytes >> 20,
             FRAME_BYTES_MAX >> 20
-        ))
+        )
+        .into())
     }
 
     fn take_output(&mut self) -> StepResult {
@@ -651,7 +652,7 @@ impl TaskRunner {
         }
     }
 
-    pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
+    pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, Halt> {
         let meta = self.meta(state)?;
         self.has_drawn_seed &= !self.stages.uses_secret();
         self.limits.note_cut();
@@ -661,7 +662,7 @@ impl TaskRunner {
     }
 
     /// Has the stages put into `state` all that belongs there, and gives the rest as an encoded [`TaskMeta`].
-    pub fn meta(&mut self, state: &mut State) -> Result<Bytes, String> {
+    pub fn meta(&mut self, state: &mut State) -> Result<Bytes, Halt> {
         let stages = self.stages.cut(state).map_err(stop_job)?.into();
         state.end_step();
         let positions = self.source.as_ref().map(Source::positions).unwrap_or_default();
@@ -695,7 +696,7 @@ impl TaskRunner {
         )
     }
 
-    pub fn check_state(&self, logged: &[u8], replayed: &[u8]) -> Result<(), String> {
+    pub fn check_state(&self, logged: &[u8], replayed: &[u8]) -> Result<(), Halt> {
         let Some(index) = state_check::first_to_differ(logged, replayed) else { return Ok(()) };
         Err(format!(
             "stage \"{}\" kept different state or timers, or made another request, when a step was replayed, so the job \
@@ -703,13 +704,13 @@ impl TaskRunner {
              reads a clock, a random source, a hash map's order or a service directly: use cx.now(), cx.random(), \
              BTreeMap or BTreeSet, and lookup instead. Other code, or a higher Job::version, need only give the same output",
             self.stage_names()[index]
-        ))
+        ).into())
     }
 }
 
-fn check_ban(process: &Process, stages: &[String]) -> Result<(), String> {
+fn check_ban(process: &Process, stages: &[String]) -> Result<(), Halt> {
     let is_meant = |ban: &&Ban| ban.stage.as_ref().is_none_or(|stage| stages.contains(stage));
-    process.ban.lock().as_ref().filter(is_meant).map_or(Ok(()), |ban| Err(ban.reason.clone()))
+    process.ban.lock().as_ref().filter(is_meant).map_or(Ok(()), |ban| Err(ban.reason.clone().into()))
 }
 
 /// Divides a sink's output between messages, as [`StepResult::sink_parts`] says. Only its bytes decide where, as a replay needs.
@@ -761,9 +762,9 @@ pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role
 }
 
 /// A stage's failure would happen again on a standby. A disk's would not.
-pub(crate) fn stop_job(failure: Failure) -> String {
+pub(crate) fn stop_job(failure: Failure) -> Halt {
     match failure {
-        Failure::Stage { .. } => failure.to_string(),
+        Failure::Stage { .. } => Halt::new(Cause::Stage, failure.to_string()),
         Failure::State(error) => die(error),
     }
 }

@@ -4,7 +4,11 @@ use super::schema::Schema;
 use super::values::FeatureValues;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tarn_plan::program::Plan;
+use tarn_plan::program::{IMPORTED_US, Plan};
+
+/// Among a [`Filling`]'s features, it stands for the last upgrade after which a key's own traces may reach into a range.
+/// No feature has this name.
+const ANY: &str = "";
 
 /// What a value is for as long as its range reaches back to before the upgrade that added it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +24,7 @@ pub enum WhileFilling {
 pub(crate) struct Needs {
     /// Each feature's longest range.
     pub longest_us: BTreeMap<String, u64>,
+    pub lag_us: u64,
     /// Those that give it records.
     pub sources: Vec<String>,
     pub choice: Option<WhileFilling>,
@@ -53,11 +58,27 @@ impl Needs {
         })
     }
 
-    /// What the stage must withhold as it goes on from `former`.
+    /// What the stage lacks as it goes on from `former`. That is noted whatever the choice, which a later version may change.
     pub fn filling(&self, stage: &str, former: &Plan, heirs: &BTreeSet<String>) -> Filling {
-        let unmet = self.unmet(stage, former, heirs).into_iter().filter(|_| self.choice == Some(WhileFilling::Unknown));
-        Filling { pending: unmet.map(|(it, kept_us)| (it.clone(), kept_us)).collect(), ..Filling::default() }
+        let unmet = self.unmet(stage, former, heirs).into_iter().map(|(it, kept_us)| (it.clone(), kept_us));
+        let was_kept = |(feature, longest_us): (&String, &u64)| {
+            let kept_us = former.terms.histories_us.get(stage).and_then(|it| it.get(feature));
+            kept_us.is_some_and(|kept_us| (longest_us + self.lag_us..IMPORTED_US).contains(kept_us))
+        };
+        let has_grown = heirs.contains(stage) && !self.longest_us.iter().all(was_kept);
+        Filling { pending: unmet.chain(has_grown.then(|| (ANY.into(), 0))).collect(), ..Filling::default() }
     }
+}
+
+/// Which of a key's dropped records make a value `None`.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Caution {
+    /// Those in a range that the feature had when it dropped them, since the job has chosen partial values.
+    FormerRanges,
+    /// Any in the range. Only a late record's can have some, since no history has been shorter lately.
+    LateRecords,
+    /// Any in the range, of any record.
+    AllRecords,
 }
 
 /// What one task knows of the records that its features lack.
@@ -92,6 +113,15 @@ impl Filling {
     fn raise(&mut self, feature: String, from_us: u64) {
         let own_us = self.whole_from_us.entry(feature).or_default();
         *own_us = from_us.max(*own_us);
+    }
+
+    /// How far to look for what a key has dropped, for a record of this time in a stage that gives no partial values.
+    #[inline]
+    pub(super) fn caution(&self, schema: &Schema, time_us: u64) -> Caution {
+        match self.whole_from_us.get(ANY) {
+            Some(grown_us) if time_us.saturating_sub(schema.longest_us) <= *grown_us => Caution::AllRecords,
+            _ => Caution::LateRecords,
+        }
     }
 
     /// Takes out of the answer for a record of this time the values whose ranges are not full.

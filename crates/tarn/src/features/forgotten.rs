@@ -2,7 +2,7 @@
 //!
 //! To tell such a key from a new one would take something for each, without bound. So keys share cells, by their hashes.
 
-use super::Filling;
+use super::filling::{Caution, Filling};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,7 +13,7 @@ const SECOND_US: u64 = 1_000_000;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Forgotten {
-    /// No later record lacks anything in a range that the stage had then. A longer one is known to have to fill.
+    /// No later record lacks anything in a range that the stage had then.
     lacking_until_us: u64,
     /// The newest record of any of the cell's keys, in seconds that are rounded up.
     newest: BTreeMap<u16, u64>,
@@ -34,9 +34,13 @@ impl Forgotten {
 
     /// If a record of this time may lack any of the key's history, the time through which that may be gone.
     #[inline]
-    pub fn through_us(&self, key: &[u8], time_us: u64) -> Option<u64> {
-        let seconds = (time_us <= self.lacking_until_us).then(|| self.newest.get(&cell_of(key)))??;
-        Some(seconds.saturating_mul(SECOND_US))
+    pub(super) fn through_us(&self, key: &[u8], time_us: u64, lag_us: u64, caution: Caution) -> Option<u64> {
+        let is_in_former_range = time_us <= self.lacking_until_us;
+        let seconds =
+            (is_in_former_range || caution == Caution::AllRecords).then(|| self.newest.get(&cell_of(key)))??;
+        // With no lag, a time that is rounded up would be in every punctual record's range.
+        let rounds_down = !is_in_former_range && lag_us <= SECOND_US;
+        Some(seconds.saturating_sub(rounds_down.into()).saturating_mul(SECOND_US))
     }
 
     pub fn absorb(&mut self, other: Forgotten) {

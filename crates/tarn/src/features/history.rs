@@ -11,6 +11,7 @@
 //! What a feature drops leaves a *trace*, a bucket that spans it, so that no late record is answered as if it had never been.
 
 use super::cell::{Cell, Sample, Total};
+use super::filling::Caution;
 use super::number::Number;
 use super::schema::{Aggregate, Column, Schema};
 use super::sketches::{Sketch, SketchRef, SketchRows, contents_of};
@@ -147,15 +148,16 @@ impl History {
         self.buckets.iter().map(|bucket| bucket.last_us.min(MICROS_MAX)).max()
     }
 
-    /// Takes out of an answer the values whose ranges have lost records, as only a late record's can have.
-    fn withhold_lacking(&self, schema: &Schema, time_us: u64, values: &mut [Option<Number>]) {
-        if self.buckets.iter().rev().take(NEWEST_COUNT).any(|newest| newest.middle_us() < time_us) {
+    /// Takes out of an answer the values whose ranges have lost records.
+    fn withhold_lacking(&self, schema: &Schema, time_us: u64, caution: Caution, values: &mut [Option<Number>]) {
+        let mut newest = self.buckets.iter().rev().take(NEWEST_COUNT);
+        if caution != Caution::AllRecords && newest.any(|it| it.middle_us() < time_us) {
             return;
         }
         for (index, column) in schema.columns.iter().enumerate() {
             let Some(trace) = trace_in(&self.buckets, index) else { continue };
             for &(range_us, place) in &column.ranges {
-                values[place].take_if(|_| trace.meets(time_us, range_us));
+                values[place].take_if(|_| trace.meets(time_us, range_us, caution));
             }
         }
     }
@@ -167,8 +169,15 @@ impl History {
     }
 
     /// Adds a record, which has a cell for each of the schema's features.
-    pub fn add(&mut self, schema: &Schema, time_us: u64, cells: Vec<Cell>, rows: &mut dyn SketchRows) -> Result<()> {
-        self.align(schema, rows);
+    pub fn add(
+        &mut self,
+        schema: &Schema,
+        time_us: u64,
+        cells: Vec<Cell>,
+        caution: Caution,
+        rows: &mut dyn SketchRows,
+    ) -> Result<()> {
+        self.align(schema, caution, rows);
         self.record_count = self.record_count.wrapping_add(1);
         if self.record_count.is_multiple_of(RECORDS_BETWEEN_COMPACTIONS) {
             self.compact(schema, rows)?;
@@ -179,8 +188,9 @@ impl History {
         Ok(())
     }
 
-    /// Sorts it and gives it the features of `schema`, in case another version or an import wrote it. New ones start empty.
-    pub fn align(&mut self, schema: &Schema, rows: &mut dyn SketchRows) {
+    /// Sorts it and gives it the features of `schema`, in case another version or an import wrote it. New ones start empty,
+    /// with a trace of the records that they have missed.
+    pub fn align(&mut self, schema: &Schema, caution: Caution, rows: &mut dyn SketchRows) {
         if !self.buckets.is_sorted_by_key(Bucket::middle_us) {
             self.buckets.sort_by_key(Bucket::middle_us);
         }
@@ -203,6 +213,18 @@ impl History {
         self.features.drain(..).flat_map(|it| it.unions).for_each(|union| rows.delete(union.sketch.id));
         let heading = |it: &Column| Heading { name: it.name.clone(), meaning: Some(it.checksum), unions: Vec::new() };
         self.features.extend(schema.columns.iter().map(heading));
+        if caution != Caution::FormerRanges && places.contains(&None) {
+            self.trace_all(places.iter().map(Option::is_none));
+        }
+    }
+
+    /// Notes that some features lack every record so far. A trace that was ahead of the clock could be merged.
+    fn trace_all(&mut self, are_lacking: impl Iterator<Item = bool>) {
+        let first_us = self.buckets.iter().map(|it| it.first_us).min().filter(|it| *it <= self.seen_us);
+        let Some((first_us, newest_us)) = first_us.zip(self.newest_us()) else { return };
+        let cells = are_lacking.map(|lacks| if lacks { Cell::of_trace(first_us + 1) } else { Cell::Empty }).collect();
+        let trace = Bucket { first_us, last_us: newest_us.min(self.seen_us).max(first_us), cells };
+        self.buckets.insert(self.buckets.partition_point(|it| it.middle_us() < trace.middle_us()), trace);
     }
 
     fn compact(&mut self, schema: &Schema, rows: &mut dyn SketchRows) -> Result<()> {
@@ -257,7 +279,13 @@ impl History {
     }
 
     /// The value of each feature over each range that ends at `time_us`. The history must be [aligned](Self::align).
-    pub fn answer(&mut self, schema: &Schema, time_us: u64, rows: &mut dyn SketchRows) -> Result<FeatureValues> {
+    pub fn answer(
+        &mut self,
+        schema: &Schema,
+        time_us: u64,
+        caution: Caution,
+        rows: &mut dyn SketchRows,
+    ) -> Result<FeatureValues> {
         let (mut values, mut sample) = (vec![None; schema.value_count], Sample::default());
         let after = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
         // A late record comes last if it is past the middle of a coarse bucket that has the newest.
@@ -286,7 +314,7 @@ impl History {
                 };
             }
         }
-        self.withhold_lacking(schema, time_us, &mut values);
+        self.withhold_lacking(schema, time_us, caution, &mut values);
         Ok(FeatureValues { names: schema.names.clone(), values })
     }
 }

@@ -66,6 +66,7 @@ use crate::step::fault::Result;
 use crate::task::queryable::Inspection;
 use crate::upgrade::succession::{SESSIONS, WINDOWS};
 use cell::Cell;
+use filling::Caution;
 pub(crate) use filling::{Filling, Needs};
 pub(crate) use forgotten::Forgotten;
 use history::History;
@@ -103,6 +104,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         let needs = Needs {
             longest_us: schema.columns.iter().map(|it| (it.name.clone(), it.longest_us())).collect(),
             sources: sources.iter().filter_map(|it| graph.vertices[it.0].stages().next().map(String::from)).collect(),
+            lag_us: schema.lag_us,
             choice: features.while_filling,
         };
         graph.succession.needs.insert(name.to_owned(), needs);
@@ -113,6 +115,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         // By the clock, a record that is still unread has no use for a history that is too old now.
         let timers = if features.goes_by_records() { TimerKind::ReadMark } else { TimerKind::Expiry };
         let is_timed = features.goes_by_records();
+        let is_partial = features.while_filling == Some(WhileFilling::Partial);
         let follows_waits = is_timed && self.may_wait_for_watermark();
         let unit_check = UnitCheck::of(&self);
         let answered = self.process_with_timers_of(
@@ -122,12 +125,8 @@ impl<T: Data, K: Data> Stream<T, K> {
                 // All of the job's code runs before the history changes, so a dead letter leaves nothing to undo.
                 let (time_us, cells) = features.extract(&record);
                 unit_check.apply(time_us, history).unwrap_or_else(|fault| fault.escape());
-                let answer = add_and_answer(&for_records, history, time_us, cells, cx);
-                let mut answer = answer.unwrap_or_else(|fault| fault.escape());
-                // Code that no longer says what to do goes on as was chosen.
-                if features.while_filling != Some(WhileFilling::Partial) {
-                    cx.forgotten.filling.withhold(&for_records, time_us.unwrap_or(history.seen_us), &mut answer);
-                }
+                let answer = add_and_answer(&for_records, is_partial, history, time_us, cells, cx);
+                let answer = answer.unwrap_or_else(|fault| fault.escape());
                 Some(Featured { record, features: answer })
             },
             move |history, cx| {
@@ -137,7 +136,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         );
         answered.graph.borrow_mut().editor(name).parts.clear();
         SKETCHES.add_to_plan(&answered, name);
-        answered.show_state(name, move |it| show(&schema, it));
+        answered.show_state(name, move |it| show(&schema, is_partial, it));
         answered
     }
 
@@ -167,6 +166,7 @@ impl<T: Data, K: Data> Stream<T, K> {
 
 fn add_and_answer<K>(
     schema: &Schema,
+    is_partial: bool,
     history: &mut History,
     event_time_us: Option<u64>,
     cells: Vec<Cell>,
@@ -180,9 +180,13 @@ fn add_and_answer<K>(
         set_timer(history, now_us.saturating_add(schema.idle_us()), cx);
     }
     let time_us = event_time_us.unwrap_or(now_us).min(MICROS_MAX);
-    history.add(schema, time_us, cells, &mut **cx)?;
-    let mut answer = history.answer(schema, time_us, &mut **cx)?;
-    if let Some(through_us) = cx.forgotten.through_us(cx.context.context.key, time_us) {
+    let caution = if is_partial { Caution::FormerRanges } else { cx.forgotten.filling.caution(schema, time_us) };
+    history.add(schema, time_us, cells, caution, &mut **cx)?;
+    let mut answer = history.answer(schema, time_us, caution, &mut **cx)?;
+    if !is_partial {
+        cx.forgotten.filling.withhold(schema, time_us, &mut answer);
+    }
+    if let Some(through_us) = cx.forgotten.through_us(cx.context.context.key, time_us, schema.lag_us, caution) {
         let ranges = schema.columns.iter().flat_map(|column| &column.ranges);
         let lacking = ranges.filter(|(range_us, _)| time_us.saturating_sub(*range_us) <= through_us);
         lacking.for_each(|(_, place)| answer.values[*place] = None);
@@ -234,14 +238,15 @@ fn may_be_awaited(schema: &Schema, history: &History, watermark_us: u64) -> bool
 }
 
 /// Shows the features as of the key's newest record.
-fn show(schema: &Schema, it: &mut Inspection<'_>) -> Result<()> {
+fn show(schema: &Schema, is_partial: bool, it: &mut Inspection<'_>) -> Result<()> {
     let mut history: History = it.value(it.key)?.unwrap_or_default();
     let chain = chain_name(it.slot, it.key, &[b"map ", SKETCHES_NAME.as_bytes()]);
     let (_, rows) = it.chain(&chain, usize::MAX, |id, row| Ok((decode_element(id)?, decode_element(row)?)))?;
     let mut rows = BTreeMap::from_iter(rows);
-    history.align(schema, &mut rows);
+    let caution = if is_partial { Caution::FormerRanges } else { Caution::AllRecords };
+    history.align(schema, caution, &mut rows);
     let time_us = history.newest_us();
-    it.add("features", &history.answer(schema, time_us.unwrap_or(0), &mut rows)?);
+    it.add("features", &history.answer(schema, time_us.unwrap_or(0), caution, &mut rows)?);
     it.add("as_of_us", &time_us);
     Ok(())
 }

@@ -48,8 +48,14 @@ impl Key {
     }
 
     fn try_add(&mut self, event: Event) -> Result<FeatureValues> {
-        self.history.add(&self.schema, event.0, self.features.extract(&event).1, &mut self.rows)?;
-        self.history.answer(&self.schema, event.0, &mut self.rows)
+        self.history.add(
+            &self.schema,
+            event.0,
+            self.features.extract(&event).1,
+            Caution::LateRecords,
+            &mut self.rows,
+        )?;
+        self.history.answer(&self.schema, event.0, Caution::LateRecords, &mut self.rows)
     }
 
     fn add(&mut self, event: Event) -> FeatureValues {
@@ -135,7 +141,11 @@ fn state_does_not_grow_with_traffic() {
         let (mut rng, mut key) = (fastrand::Rng::with_seed(1), Key::new());
         for number in 0..count {
             let event = (START_US + number * 120 * SECOND_US / count - rng.u64(..SECOND_US), Some(rng.i64(..)));
-            assert!(key.history.add(&key.schema, event.0, key.features.extract(&event).1, &mut key.rows).is_ok());
+            assert!(
+                key.history
+                    .add(&key.schema, event.0, key.features.extract(&event).1, Caution::LateRecords, &mut key.rows)
+                    .is_ok()
+            );
         }
         key.stored().len()
     };
@@ -216,7 +226,7 @@ fn an_imported_cell_that_counts_nothing_costs_no_feature_its_history() {
     for number in 0..100 {
         let (time_us, mut cells) = (START_US + number * 600 * SECOND_US, key.features.extract(&(0, Some(1))).1);
         cells[2] = Cell::Integers { count: 0, total: 0 };
-        assert!(key.history.add(&key.schema, time_us, cells, &mut key.rows).is_ok());
+        assert!(key.history.add(&key.schema, time_us, cells, Caution::LateRecords, &mut key.rows).is_ok());
     }
     assert_eq!(key.add((START_US + 60_000 * SECOND_US, Some(1))).integer("sum_1d"), Some(101));
 }

@@ -1,11 +1,13 @@
 //! What is known of the records that one feature of a key has dropped.
 
+use super::filling::Caution;
+
 #[derive(Clone, Copy)]
 pub(super) struct Trace {
     /// The times by which the earliest and the latest of them counted.
     pub first_us: u64,
     pub last_us: u64,
-    /// No later record lacks them in a range that the feature had when it dropped them. A longer one is known to have to fill.
+    /// No later record lacks them in a range that the feature had when it dropped them.
     pub lacking_until_us: u64,
 }
 
@@ -23,7 +25,8 @@ impl Trace {
     }
 
     /// Whether any of them may have been in the range that ends at `time_us`.
-    pub fn meets(self, time_us: u64, range_us: u64) -> bool {
-        (self.first_us..=self.last_us.saturating_add(range_us).min(self.lacking_until_us)).contains(&time_us)
+    pub fn meets(self, time_us: u64, range_us: u64, caution: Caution) -> bool {
+        (self.first_us..=self.last_us.saturating_add(range_us)).contains(&time_us)
+            && (caution != Caution::FormerRanges || time_us <= self.lacking_until_us)
     }
 }

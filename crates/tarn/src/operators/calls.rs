@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
+use tarn_state::prefetch_value;
 use tokio::task::coop::{has_budget_remaining, unconstrained};
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -115,7 +116,10 @@ impl<F: Future, E: FnMut(u64, Option<F::Output>)> Calls<F, E> {
     /// Polls the calls that have been woken.
     pub fn poll_woken(&mut self, context: &Context<'_>) {
         self.woken.task.register(context.waker());
+        let known = self.to_poll.len();
         self.to_poll.extend(self.woken.seats.lock().drain(..));
+        // Steps have run since these calls began, and have pushed them out of the processor's cache.
+        self.to_poll.range(known..).for_each(|index| prefetch_value(&*self.seats[*index].future));
         while let Some(index) = self.to_poll.pop_front_if(|_| may_go_on(context)) {
             self.seats[index].signal.is_listed.swap(false, AcqRel);
             self.poll_seat(index);

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 use std::collections::BTreeMap;
+use tarn_state::prefetch_value;
 
 /// Empty lanes keep room for this many records.
 const SPARE_PLACES_MAX: usize = 1024;
@@ -159,6 +160,11 @@ impl<T, A> Lanes<T, A> {
         let own = &self.places[*self.unanswered.get(&call)?];
         let mut earlier = std::iter::successors(Some(own), |place| Some(&self.places[place.ahead?])).skip(1);
         earlier.find(|place| place.waiting.progress.asked().is_some()).map(|place| place.waiting.call)
+    }
+
+    /// Starts loading the records of calls that are about to be [settled](Self::settle), so that those waits overlap.
+    pub fn prefetch(&self, calls: impl Iterator<Item = u64>) {
+        calls.filter_map(|call| self.unanswered.get(&call)).for_each(|place| prefetch_value(&self.places[*place]));
     }
 
     /// Notes how a call ended, and gives `leave` the records that this frees, in order, with their key and the call's

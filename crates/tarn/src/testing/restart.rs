@@ -29,4 +29,16 @@ impl TestRun {
         next.outputs.append(&mut self.outputs);
         Ok(next)
     }
+
+    /// As [`restart_as`](Self::restart_as) at the same parallelism, but the sources read nothing more before the stop.
+    #[doc(hidden)]
+    pub fn restart_with_unread_input(mut self, job: Job, parallelism: u32) -> Result<TestRun, Error> {
+        let unread = Vec::from_iter(self.inboxes.iter_mut().map(|inbox| std::mem::take(&mut inbox.messages)));
+        let partitions = self.partitions.clone();
+        let mut next = self.restart_as(job, parallelism)?;
+        assert_eq!(next.inboxes.len(), unread.len(), "only the same tasks can go on from the same offsets");
+        next.inboxes.iter_mut().zip(unread).for_each(|(inbox, messages)| inbox.messages = messages);
+        next.partitions = partitions;
+        Ok(next)
+    }
 }

@@ -52,7 +52,7 @@ impl Service for Uneven {
     }
 }
 
-/// What a payment passes before its first features.
+/// What happens to a payment before its first features.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Way {
     Straight,
@@ -61,6 +61,10 @@ enum Way {
     /// The same after a `key_by`.
     ParsedLate,
     Lookup,
+    /// The job stops and goes on while a part of the backlog is unread.
+    Stopped,
+    /// It is sent to a job that is running, and so has not waited.
+    Fresh,
 }
 
 /// Neither key is the input's, and few enough records have each that its answers are exact.
@@ -117,11 +121,66 @@ mod known_issues {
     fn a_backlog_is_merged_by_times_that_are_found_after_a_shuffle() {
         super::catch_up(0, false, super::Way::ParsedLate).unwrap();
     }
+
+    /// A stop in a merge. The same seed passes without the stop.
+    #[test]
+    #[should_panic(expected = "features lack earlier records")]
+    fn a_backlog_is_merged_through_a_stop() {
+        super::catch_up(2, true, super::Way::Stopped).unwrap();
+    }
+
+    /// The edges of a merge. The same seed passes if the history has waited for two seconds.
+    #[test]
+    #[should_panic(expected = "features lack earlier records")]
+    fn history_that_is_sent_to_a_running_job_is_merged_from_its_first_record() {
+        super::catch_up(2, true, super::Way::Fresh).unwrap();
+    }
+
+    /// After a reorder.
+    #[test]
+    #[should_panic(expected = "the later payment has a count of [1]")]
+    fn features_count_a_backlogs_earlier_record_that_waits_for_a_dead_letters_number() {
+        let counts = super::counts_after_a_reorder(true).unwrap();
+        assert_eq!(counts, [2], "the later payment has a count of {counts:?}");
+    }
+}
+
+#[test]
+fn features_count_a_backlogs_earlier_record_that_has_passed_a_reorder() -> Outcome {
+    assert_eq!(counts_after_a_reorder(false)?, [2]);
+    Ok(())
+}
+
+/// Card 1 pays at two shops, and hours later card 2 pays at the second. Gives that shop's count for card 2's payment.
+/// Live it would be 2 even if card 1's first payment fails, since a `reorder` waits only for seconds.
+fn counts_after_a_reorder(first_fails: bool) -> Result<Vec<i128>, tarn::Error> {
+    let job = Job::new("payments");
+    job.dead_letters("failed");
+    let read = job.timed_source::<Payment>("read", "in", Json, Watermarks::lagging(Duration::ZERO));
+    let checked =
+        read.try_map("check", move |it, _| if first_fails && it.shop == 0 { Err("it failed")? } else { Ok(it) });
+    let shops = checked.key_by(|it| it.card).reorder("reorder", 0, |it| it.id).key_by(|it| it.shop);
+    let answers = shops.features("shop", counted(|it: &Payment| it.at_us));
+    answers.map("show", |it, _| (it.record.card, it.features.integer("n_1d").unwrap())).sink("out", Json);
+    let mut run = TestRun::with_faults(job, 1, 0)?;
+    for (id, card, shop, minutes_ago) in [(0, 1, 0, 600), (1, 1, 1, 400), (0, 2, 1, 200)] {
+        let payment = Payment { id, till: 0, card, shop, at_us: run.now_us() - minutes_ago * MINUTE_US };
+        run.send("in", None, &serde_json::to_vec(&payment)?);
+    }
+    run.advance(Duration::from_secs(2));
+    for _ in 0..200 {
+        run.step_unevenly()?;
+        run.advance(Duration::from_millis(250));
+    }
+    let answers = take::<(u8, i128)>(&mut run, "out");
+    assert_eq!(answers.len(), 3 - usize::from(first_fails), "a payment still waits");
+    Ok(answers.into_iter().filter(|(card, _)| *card == 2).map(|(_, count)| count).collect())
 }
 
 fn catch_up(seed: u64, is_timed: bool, way: Way) -> Outcome {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let mut run = TestRun::with_faults(job(is_timed, way), rng.u32(1..6), seed)?;
+    let parallelism = rng.u32(1..6);
+    let mut run = TestRun::with_faults(job(is_timed, way), parallelism, seed)?;
     let (now_us, tills, mut payments) = (run.now_us(), rng.u8(1..9), Vec::new());
     for id in 0..COUNT {
         let till = rng.u8(..tills).min(rng.u8(..tills)).min(rng.u8(..tills));
@@ -139,9 +198,14 @@ fn catch_up(seed: u64, is_timed: bool, way: Way) -> Outcome {
         run.send(if till % 4 == 3 { "abroad" } else { "here" }, Some(&[till]), &serde_json::to_vec(&it)?);
         payments.push(it);
     }
-    run.advance(Duration::from_secs(2));
-    let (mut steps, began) = (0, Instant::now());
+    if way != Way::Fresh {
+        run.advance(Duration::from_secs(2));
+    }
+    let (mut steps, began, mut is_to_stop) = (0, Instant::now(), way == Way::Stopped);
     while run.written("out") < payments.len() {
+        if is_to_stop && run.written("out") >= payments.len() / 5 {
+            (run, is_to_stop) = (run.restart_with_unread_input(job(is_timed, way), parallelism)?, false);
+        }
         run.step_unevenly()?;
         match rng.u8(..30) {
             0 => run.crash()?,

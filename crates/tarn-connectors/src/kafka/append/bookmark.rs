@@ -68,6 +68,11 @@ impl Bookmark {
         Some(Bookmark { set_aside, ..bookmark })
     }
 
+    /// The lowest wire that a successor could use at this time of the brokers'.
+    pub fn wire_after(&self, now_ms: i64) -> Wire {
+        self.wires.iter().map(|wire| wire.next()).fold(Wire::first_at(now_ms), Wire::max)
+    }
+
     /// How many frames any partition has a part of.
     pub fn frames_begun(&self) -> u64 {
         let with_letters = self.set_aside.done.last().map(|at| at.frame + 1);

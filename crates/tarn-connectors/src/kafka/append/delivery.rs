@@ -99,7 +99,7 @@ impl Delivery {
         client.reach().await?;
         let end = client.log_end(partition).await?;
         if end < self.floor {
-            return Err(Error::Fatal(format!("{partition} seems to have been cut back")));
+            return Err(Error::fatal(format!("{partition} seems to have been cut back")));
         }
         // All that the leader has appended must be replicated before it can be read. This waits a little for that.
         if end > self.floor
@@ -112,7 +112,7 @@ impl Delivery {
         };
         let last = find_last(client, partition, self.floor..end, pick).await?;
         match last.found {
-            None if last.has_gap => Err(Error::Fatal(format!("{partition} was emptied while a batch was in doubt"))),
+            None if last.has_gap => Err(Error::fatal(format!("{partition} was emptied while a batch was in doubt"))),
             found => Ok(found),
         }
     }

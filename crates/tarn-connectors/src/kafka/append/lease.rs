@@ -66,7 +66,7 @@ impl Expiries {
             let age_limit =
                 setting(AGE_LIMIT).and_then(duration).filter(|_| setting(TIMESTAMP_TYPE) == Some("CreateTime"));
             if [self.idle_limit, age_limit].iter().flatten().all(|limit| *limit > self.shortest / 2) {
-                return Err(Error::Fatal(format!(
+                return Err(Error::fatal(format!(
                     "Kafka forgets a producer after {}, so a worker that was paused for longer could write to {topic} \
                      after it had been replaced; raise the brokers' {} and {} to twice their {IDLE_LIMIT}, set the topic's \
                      {AGE_LIMIT} to {} and its {TIMESTAMP_TYPE} to CreateTime, or use --kafka-option sink=transactional",

@@ -13,11 +13,14 @@
 //! A partition forgets a producer after a while, and with it the fence. So a writer has a *lease*, far shorter than that.
 //! One that has been emptied may forget at any time, so each batch also bears a [tripwire](wires).
 //!
+//! Epochs and markers come from the transaction coordinator. While that is slow, a new sink [stands in](stand_in) for the last.
+//!
 //! Kafka may lose the end of a partition. The sink keeps its frames until a bookmark counts them, and can write those
 //! again. For all earlier ones the bookmark holds [receipts](super::receipts), which show the loss.
 //! `journal/idempotent-sink.md` has the reasons.
 
 mod bookmark;
+mod catch_up;
 mod delivery;
 mod header;
 mod lease;
@@ -26,6 +29,7 @@ mod output_partition;
 mod pace;
 mod pump;
 mod search;
+mod stand_in;
 mod wires;
 mod writer;
 

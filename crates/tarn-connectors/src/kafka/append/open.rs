@@ -2,71 +2,105 @@
 
 use super::POSITION_HEADER;
 use super::bookmark::{Bookmark, Listing};
+use super::catch_up::{CatchUp, PARTITIONS_AT_ONCE_MAX};
 use super::delivery;
 use super::header::Header;
 use super::lease::{Expiries, Lease};
 use super::search::{Marker, await_marker, find_last};
 use super::wires::{Wire, Wires};
-use super::writer::{AppendWriter, Destination};
+use super::writer::{AppendWriter, Destination, Right};
 use crate::kafka::Kafka;
 use crate::kafka::client::{Client, Partition, Producer, Topic};
 use crate::kafka::intent::Progress;
 use crate::kafka::pins::Pin;
-use crate::kafka::receipts::Receipt;
 use crate::kafka::records::{Kind, RecordBatch};
 use crate::kafka::surplus::LastRecord;
-use crate::{Error, Position, Result, Writer};
+use crate::{Error, Opener, Position, Result, Writer};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use std::collections::{HashMap, HashSet};
+use std::future::pending;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_protocol::{Epoch, TaskId};
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
 /// After epoch 32,766 a transactional id gets another producer id, whose markers fence nobody. So no sink writes in the
 /// epochs just before, and whoever gets one of those fences with it and then uses them up.
 const WRITING_EPOCH_MAX: i16 = 32_000;
-const PARTITIONS_AT_ONCE_MAX: usize = 64;
+/// A stand-in costs its sink a second open later on, so a sound coordinator should not cause one.
+const COORDINATOR_PATIENCE: Duration = Duration::from_millis(150);
 const FENCE_TRIES: u32 = 5;
 /// The brokers' and topics' settings are read again when they are this old.
 const SETTINGS_AGE_MAX: Duration = Duration::from_secs(600);
+
+/// What an open has gained.
+pub(super) struct Opened {
+    pub right: Right,
+    /// The producer id and epoch to write as.
+    pub identity: (i64, i16),
+    /// The last bookmark, brought up to date.
+    pub found: Bookmark,
+    /// The wire to begin with.
+    pub wire: Wire,
+    pub lease: Lease,
+}
 
 impl Kafka {
     pub(in crate::kafka) async fn open_appending(
         &self,
         task: TaskId,
-        numbered: &Notify,
+        Opener { numbered, may_stand_in }: Opener<'_>,
     ) -> Result<(Box<dyn Writer>, Position)> {
         let (outputs, bookmarks) =
             (self.output_pins().await?, self.pins.get(&self.bookmarks_name(self.job.instance)).await?);
         let (lease, receipts_trusted_until) = (Lease::begin(self.lease_length().await?), delivery::trust_from_now());
-        let wires = self.wires(self.job.instance);
+        let (wires, bookmarks, has_epoch) =
+            (self.wires(self.job.instance), bookmarks.partition_for(task), Notify::new());
         let opening = Opening {
             client: &self.client,
             task,
             wires: &wires,
-            bookmarks: bookmarks.partition_for(task),
+            bookmarks: bookmarks.clone(),
             markers: HashMap::new(),
-            numbered,
+            numbered: &has_epoch,
         };
         let transactional_id = self.own_name(self.job.instance, task);
-        let (producer, found, wire, now_ms) = Box::pin(opening.run(&transactional_id, self)).await?;
+        let stand_in = async {
+            sleep(COORDINATOR_PATIENCE).await;
+            let opened = Box::pin(self.stand_in(task, &bookmarks, &wires, lease.length)).await;
+            opened.inspect_err(|why| tracing::debug!("task {task}'s sink waits for its coordinator: {why}"))
+        };
+        let meanwhile = async {
+            // Once the coordinator has answered, its markers would soon shut a stand-in out.
+            tokio::select! {
+                biased;
+                () = has_epoch.notified() => numbered.notify_one(),
+                Ok(opened) = stand_in, if may_stand_in => return opened,
+            }
+            pending().await
+        };
+        let Opened { right, identity, found, wire, lease } = tokio::select! {
+            biased;
+            opened = Box::pin(opening.run(&transactional_id, self, lease)) => opened?,
+            opened = meanwhile => opened,
+        };
         let position = Position { count: found.count, frontier: found.frontier };
         let destination = Destination {
             kafka: self.clone().into(),
             client: self.client.clone(),
             task,
             generation: self.pins.generation,
-            producer: producer.identity(),
-            lease: lease.with_broker_time(now_ms),
+            producer: identity,
+            lease,
             wires,
             wire,
             receipts_trusted_until,
-            bookmarks: bookmarks.partition_for(task),
+            bookmarks,
             outputs: outputs.iter().map(|Pin { name, partitions, .. }| (Topic::named(name), *partitions)).collect(),
         };
-        Ok((Box::new(AppendWriter::new(destination, producer, found)), position))
+        Ok((Box::new(AppendWriter::new(destination, right, found)), position))
     }
 
     /// Fences a sink of either kind, of the instance that has these `bookmarks`. Gives the wires that its batches may bear.
@@ -136,10 +170,9 @@ impl Opening<'_> {
         Ok((producer, bookmark, marker))
     }
 
-    /// Gives the producer to write as, the bookmark brought up to date, the wire to begin with, and the brokers' time.
-    async fn run(mut self, transactional_id: &str, kafka: &Kafka) -> Result<(Producer, Bookmark, Wire, i64)> {
+    async fn run(mut self, transactional_id: &str, kafka: &Kafka, lease: Lease) -> Result<Opened> {
         let (producer, mut bookmark, marker) = self.shut_out(transactional_id, kafka).await?;
-        let lowest = bookmark.wires.iter().map(|wire| wire.next()).fold(Wire::first_at(marker.timestamp_ms), Wire::max);
+        let lowest = bookmark.wire_after(marker.timestamp_ms);
 
         let (producer_id, epoch) = producer.identity();
         if epoch > WRITING_EPOCH_MAX {
@@ -163,13 +196,15 @@ impl Opening<'_> {
             (bookmark.listed, bookmark.set_aside) = Default::default();
         }
         let last = bookmark.clone();
+        let fences = self.markers.iter().map(|(partition, it)| (partition.clone(), it.offset..it.offset + 1)).collect();
         let (wire, (), (), ()) = tokio::try_join!(
             self.wires.lowest_from(lowest),
             last.receipts.check(self.client, None),
             self.refuse_unlisted_output(kafka, &last, producer.identity()),
-            self.catch_up(&mut bookmark)
+            CatchUp { client: self.client, task: self.task, fences }.run(&mut bookmark)
         )?;
-        Ok((producer, bookmark, wire, marker.timestamp_ms))
+        let (identity, lease) = (producer.identity(), lease.with_broker_time(marker.timestamp_ms));
+        Ok(Opened { right: Right::Own(producer), identity, found: bookmark, wire, lease })
     }
 
     /// Fails if a partition that the `last` bookmark does not list has messages of frames that it does not count.
@@ -227,50 +262,6 @@ impl Opening<'_> {
             Some((partition, _)) => Err(Error::Unavailable(format!("Kafka has not yet fenced {partition}"))),
         }
     }
-
-    /// Adds to the bookmark what was written after it.
-    async fn catch_up(&self, bookmark: &mut Bookmark) -> Result<()> {
-        let searches = Vec::from_iter(bookmark.listed.iter().map(|it| self.last_header(it, bookmark.producer_id)));
-        let found: Vec<_> = stream::iter(searches).buffered(PARTITIONS_AT_ONCE_MAX).try_collect().await?;
-        bookmark.set_aside.settle(found.iter().any(|(last, _)| last.is_some()));
-        for (listing, (last, marker)) in bookmark.listed.iter_mut().zip(found) {
-            let (header, receipt) = last.unzip();
-            let Header { end, frontier } = header.unwrap_or_default();
-            receipt.into_iter().for_each(|it| bookmark.receipts.insert(&listing.partition(), listing.topic_id, it));
-            (listing.end, listing.floor) = (listing.end.max(end), marker.offset + 1);
-            bookmark.frontier = bookmark.frontier.max(frontier);
-        }
-        Ok(())
-    }
-
-    async fn last_header(&self, listing: &Listing, producer_id: i64) -> Result<(Option<(Header, Receipt)>, Marker)> {
-        let partition = listing.partition();
-        let unknown = |why: &str| {
-            Error::Fatal(format!("{partition} {why}, so nothing tells what task {} has committed there", self.task))
-        };
-        let marker =
-            *self.markers.get(&partition).ok_or_else(|| unknown("has been deleted while the job was using it"))?;
-        if marker.offset < listing.floor {
-            return Err(unknown("has lost messages that Kafka had confirmed"));
-        }
-        // The inner `None` is a batch of this sink's whose last message, and so its header, has been compacted away.
-        let pick = |batch: &RecordBatch, buffer: &[u8]| {
-            if batch.producer_id != producer_id || batch.kind != Kind::Plain {
-                return Ok(None);
-            }
-            let unreadable = |why| Error::Fatal(partition.unreadable(batch.offsets.start, why));
-            let value = batch.last_header(buffer, POSITION_HEADER).map_err(unreadable)?;
-            Ok(Some(value.and_then(|value| Some((Header::decode(&value)?, Receipt::of(batch))))))
-        };
-        let last = find_last(self.client, &partition, listing.floor..marker.offset, pick).await?;
-        if last.has_gap || matches!(last.found, Some(None)) {
-            return Err(unknown(&format!(
-                "has had messages after offset {} removed; its retention.ms and min.compaction.lag.ms must outlast an outage",
-                listing.floor
-            )));
-        }
-        Ok((last.found.flatten(), marker))
-    }
 }
 
 /// The generation and the progress of a sink that has been stopped, and so needs no fence.
@@ -288,14 +279,14 @@ pub(in crate::kafka) async fn read_bookmark(
     Ok(Some((generation, Progress { position: Position { count, frontier }, receipts, ..Progress::default() })))
 }
 
-async fn last_bookmark(
+pub(super) async fn last_bookmark(
     client: &Client,
     bookmarks: &Partition,
     task: TaskId,
     offsets: Range<u64>,
 ) -> Result<Option<Bookmark>> {
     let pick = |batch: &RecordBatch, buffer: &[u8]| {
-        let damaged = || Error::Fatal(format!("offset {} of {} is not Tarn's", batch.offsets.start, bookmarks));
+        let damaged = || Error::fatal(format!("offset {} of {} is not Tarn's", batch.offsets.start, bookmarks));
         // A broker may compress what it is given.
         let mut plain = Vec::new();
         let (body, buffer) = (batch.decompress(buffer, &mut plain).map_err(|_| damaged())?, &plain);
@@ -310,7 +301,7 @@ async fn last_bookmark(
 }
 
 impl Listing {
-    fn partition(&self) -> Partition {
+    pub(super) fn partition(&self) -> Partition {
         Topic::named(&self.topic).partition(self.partition)
     }
 }

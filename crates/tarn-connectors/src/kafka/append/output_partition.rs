@@ -15,7 +15,7 @@ pub(super) struct OutputPartition {
     pub receipt_trusted_until: Deadline,
     /// The batch in flight.
     pub delivery: Option<Arc<Delivery>>,
-    next_sequence: i32,
+    pub next_sequence: i32,
 }
 
 impl OutputPartition {

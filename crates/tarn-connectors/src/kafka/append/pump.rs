@@ -5,6 +5,7 @@ use super::bookmark::{Bookmark, Listing, SetAside};
 use super::delivery::{self, Delivered, Delivery, History};
 use super::header::Header;
 use super::output_partition::OutputPartition;
+use super::stand_in::{Sequences, add_filler};
 use super::wires::Wire;
 use super::writer::{Destination, Order, Report};
 use super::{HEADER_BYTES_MAX, POSITION_HEADER};
@@ -88,7 +89,7 @@ impl Destination {
 }
 
 impl Pump {
-    pub fn new(to: Destination, mut found: Bookmark) -> Pump {
+    pub fn new(to: Destination, mut found: Bookmark, inherited: Option<Sequences>) -> Pump {
         if found.generation != to.generation {
             found = Bookmark { producer_id: to.producer.0, receipts: found.receipts, ..Bookmark::default() };
         }
@@ -121,9 +122,14 @@ impl Pump {
             has_unplaced_batch: false,
             to,
         };
+        pump.appender.is_stand_in = inherited.is_some();
+        let sequences = inherited.unwrap_or_default();
+        pump.bookmark_sequence = sequences.bookmarks;
         for (partition, topic_id, receipt) in receipts.iter() {
             if let Some(id) = pump.to.lane_of(partition.topic.name.as_str(), partition.index as u32) {
-                pump.take_topic_id(id, topic_id).receipt = Some(receipt);
+                let known = pump.take_topic_id(id, topic_id);
+                known.receipt = Some(receipt);
+                known.next_sequence = sequences.outputs.get(&partition).copied().unwrap_or(0);
             }
         }
         lanes.iter().for_each(|(id, listing)| _ = pump.take_topic_id(*id, listing.topic_id));
@@ -165,7 +171,11 @@ impl Pump {
 
     async fn take(&mut self, Order { frames, count, frontier, settles, closes, lease }: Order) -> Result<()> {
         (self.to.lease, self.orders) = (lease, self.orders + 1);
-        if !frames.is_empty() && self.to.kafka.is_wary(self.to.task) {
+        let is_wary = !frames.is_empty() && self.to.kafka.is_wary(self.to.task);
+        if self.appender.is_stand_in && (is_wary || closes || settles > Tick::ZERO) {
+            return Err(Error::Unavailable("the sink has been standing in, and must be opened again".into()));
+        }
+        if is_wary {
             Box::pin(self.set_refused_aside(&frames, count, frontier)).await?;
         }
         self.appender.begin_order(frontier, Wire::first_at(lease.now_ms()));
@@ -376,9 +386,14 @@ impl Pump {
     fn deliver(&self, id: LaneId, wire: Wire) -> impl Future<Output = Result<Done>> + use<> {
         let delivery = self.partitions[&id].delivery.clone().expect("a batch is kept until Kafka has it");
         let (wires, lease, producer) = (self.to.wires.clone(), self.to.lease, self.to.producer);
+        let is_stand_in = self.appender.is_stand_in;
         async move {
             let place = |offset| (Receipt { offset, producer, leader_epoch: None }, offset + delivery.count as u64);
             Ok(match delivery.send(&wires, wire, lease).await? {
+                // Kafka has taken it for the repeat of a batch from before the search, whose receipt must have been missing.
+                Delivered::Appended(offset, _) if is_stand_in && offset.is_none_or(|it| it < delivery.floor) => {
+                    return Err(Error::Unavailable(format!("a stand-in has misjudged {}", delivery.partition)));
+                }
                 Delivered::Appended(offset, trusted_until) => Done::Written(id, offset.map(place), trusted_until),
                 Delivered::NeedsWire => Done::Tripped(id),
             })
@@ -411,6 +426,10 @@ impl Pump {
 
     fn do_chores(&mut self) -> Result<()> {
         self.next_chores_at = Instant::now() + BOOKMARK_INTERVAL.min(self.to.lease.length / 4);
+        if self.appender.is_stand_in {
+            // Even with nothing to write it must give way, since its floors grow old.
+            self.to.lease.deadline()?;
+        }
         self.patrol();
         self.make_requests(Appender::refresh)
     }
@@ -460,9 +479,11 @@ impl Pump {
         let set_aside = self.set_aside.clone();
         let mut bookmark =
             Bookmark { generation, producer_id, count, frontier, listed, receipts, wires, set_aside, offset: 0 };
-        let (key, stamp) = (self.to.task.0.to_be_bytes(), self.stamp(self.bookmark_sequence));
+        let (task, stamp) = (self.to.task, self.stamp(self.bookmark_sequence));
+        let records = 1 + i32::from(self.appender.is_stand_in);
         let news = self.receipts_where(|known| self.bookmarked_receipts.get(&known.partition) != known.receipt);
-        (self.bookmarked_receipts, self.bookmark_sequence) = (bookmark.receipts.clone(), self.bookmark_sequence + 1);
+        (self.bookmarked_receipts, self.bookmark_sequence) =
+            (bookmark.receipts.clone(), self.bookmark_sequence + records);
         let (client, partition, lease) = (self.to.client.clone(), self.to.bookmarks.clone(), self.to.lease);
         let trusted_until = delivery::trust_from_now();
         Ok(async move {
@@ -473,7 +494,8 @@ impl Pump {
                 bookmark.receipts.update(&dated);
             }
             let mut batch = BatchBuilder::new();
-            batch.push(Message::new(Some(&key), &bookmark.encode()));
+            batch.push(Message::new(Some(&task.0.to_be_bytes()), &bookmark.encode()));
+            (1..records).for_each(|_| add_filler(&mut batch, task));
             let batch = batch.finish(Some(stamp), lease.timestamp_ms()?);
             let may_send = || async {
                 // Kafka has been away, and may have come back with less. The sink can mend that until this is recorded.
@@ -483,7 +505,7 @@ impl Pump {
                 lease.deadline()
             };
             // Bookmarks are never emptied, so their fence needs no wire.
-            client.append_once(&partition, &batch, 1, None, may_send).await.map(|_| Done::Bookmarked(dated))
+            client.append_once(&partition, &batch, records, None, may_send).await.map(|_| Done::Bookmarked(dated))
         })
     }
 }

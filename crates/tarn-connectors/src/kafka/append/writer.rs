@@ -5,6 +5,7 @@ use super::lease::{Expiries, Lease};
 use super::pace::Pace;
 use super::pump::Pump;
 use super::search::await_marker;
+use super::stand_in::Sequences;
 use super::wires::{Wire, Wires};
 use crate::kafka::Kafka;
 use crate::kafka::client::{Client, Deadline, Partition, Producer, Topic};
@@ -22,6 +23,13 @@ use tokio::time::timeout;
 /// Each slice of a commit waits this long at most. A partition that is not written by then is slow, and later slices do not
 /// wait for it.
 const SLOW_AFTER: Duration = Duration::from_millis(100);
+
+/// Where a writer has its epoch from.
+pub(super) enum Right {
+    Own(Producer),
+    /// It is a [stand-in](super::stand_in).
+    Inherited(Sequences),
+}
 
 /// Where one sink writes, and by what right.
 pub(super) struct Destination {
@@ -66,7 +74,8 @@ pub(super) struct Report {
 
 pub(super) struct AppendWriter {
     client: Arc<Client>,
-    producer: Producer,
+    /// A stand-in has none.
+    producer: Option<Producer>,
     bookmarks: Partition,
     lease: Lease,
     outputs: Vec<(Topic, u32)>,
@@ -81,13 +90,17 @@ pub(super) struct AppendWriter {
 
 impl AppendWriter {
     /// It writes nothing before its first order, since whoever opened it may turn out not to be the owner.
-    pub fn new(to: Destination, mut producer: Producer, found: Bookmark) -> AppendWriter {
-        producer.unbind();
+    pub fn new(to: Destination, right: Right, found: Bookmark) -> AppendWriter {
+        let (mut producer, inherited) = match right {
+            Right::Own(producer) => (Some(producer), None),
+            Right::Inherited(sequences) => (None, Some(sequences)),
+        };
+        producer.iter_mut().for_each(Producer::unbind);
         let (last, begun) = (Report { confirmed: found.count, ..Report::default() }, found.frames_begun());
         let (client, bookmarks, lease, outputs) =
             (to.client.clone(), to.bookmarks.clone(), to.lease, to.outputs.clone());
         let ((orders, ordered), (reporter, reports)) = (mpsc::channel(1), watch::channel(Ok(last)));
-        let pump = Pump::new(to, found);
+        let pump = Pump::new(to, found, inherited);
         let (recorded, pump) = (pump.recorded(), tokio::spawn(pump.run(ordered, reporter)).abort_handle());
         let pace = Pace::new(Instant::now());
         AppendWriter { client, producer, bookmarks, lease, outputs, orders, reports, last, begun, recorded, pace, pump }
@@ -162,12 +175,13 @@ impl Writer for AppendWriter {
     /// The coordinator refuses a transaction of this epoch if it has given out a later one, or has forgotten the id. And
     /// if it takes one, it remembers the id for as long again.
     async fn renew(&mut self) -> Result<()> {
+        let producer = self.producer.as_ref().ok_or_else(|| Error::Unavailable("a stand-in is not renewed".into()))?;
         let (client, bookmarks) = (&self.client, &self.bookmarks);
         let topics = Vec::from_iter(self.outputs.iter().map(|(topic, _)| topic).chain([&bookmarks.topic]).cloned());
         let length = Expiries::read(client).await?.lease_for(client, &topics).await?;
         let (end, lease) = (client.end_offset(bookmarks).await?, Lease::begin(length));
-        self.producer.abort_in(std::slice::from_ref(bookmarks)).await?;
-        let marker = await_marker(client, bookmarks, end, self.producer.identity()).await?;
+        producer.abort_in(std::slice::from_ref(bookmarks)).await?;
+        let marker = await_marker(client, bookmarks, end, producer.identity()).await?;
         let marker = marker.ok_or_else(|| Error::Unavailable(format!("Kafka has not yet marked {bookmarks}")))?;
         self.lease = lease.with_broker_time(marker.timestamp_ms);
         Ok(())

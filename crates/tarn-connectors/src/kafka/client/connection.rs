@@ -224,7 +224,7 @@ impl Connection {
             return Ok(());
         }
         if may_hang_transactions(response) {
-            return Err(Failure::Suspect(format!(
+            return Err(Failure::suspect(format!(
                 "the Kafka broker {} speaks as a release before 3.8, which may never finish a transaction once a broker \
                  has failed (KAFKA-16352), so a sink could stop for good; upgrade Kafka. If it has that fix or is not \
                  Apache Kafka, or to accept the risk, add --kafka-option trust.transactions=true",
@@ -232,7 +232,7 @@ impl Connection {
             )));
         }
         if let Some(flaw) = flaw_in_transactions(response).filter(|_| self.is_transactional) {
-            return Err(Failure::Suspect(format!(
+            return Err(Failure::suspect(format!(
                 "the Kafka broker {} {flaw}, so sink=transactional could double or lose output; use the default sink. If \
                  this release has been mended, or to stop a job so as to change its sink, add --kafka-option \
                  trust.transactions=true",
@@ -274,7 +274,7 @@ impl Connection {
         let version = self.version::<R>()?.min(request.version_max(self.has_protocol_2));
         self.correlation_id = self.correlation_id.wrapping_add(1);
         let frame = encode(request, version, self.correlation_id, &self.client_id)
-            .map_err(|error| Failure::Final(Error::Fatal(format!("a request to Kafka cannot be encoded: {error}"))))?;
+            .map_err(|error| Failure::Final(Error::fatal(format!("a request to Kafka cannot be encoded: {error}"))))?;
         total_for(request).add(1);
         let response = self.exchange(&frame, vigil).await.map_err(|error| lost(&self.address, error))?;
         let response = self.decode::<R>(response, version).map_err(|error| lost(&self.address, error))?;
@@ -293,7 +293,7 @@ impl Connection {
         });
         shared.ok_or_else(|| {
             let (address, key, ours) = (&self.address, R::KEY, R::SPOKEN);
-            Failure::Final(Error::Fatal(format!(
+            Failure::Final(Error::fatal(format!(
                 "the Kafka broker {address} has none of versions {ours:?} of request {key}; Tarn needs Kafka 3.8 or later"
             )))
         })

@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
 use std::fmt::Display;
 use std::time::Duration;
+use tarn_protocol::Halt;
 use tokio::time::{Instant, sleep};
 
 /// How long a call keeps trying. It covers the nine seconds that Kafka takes by default to replace a dead leader.
@@ -27,9 +28,15 @@ pub enum Failure {
     /// A broker is away, or no longer has that job. Another attempt with fresh metadata may work.
     Stale(String),
     /// Fatal if true, but a broker that is behind or has only just started could say it too.
-    Suspect(String),
+    Suspect(Halt),
     /// Another attempt would not help.
     Final(Error),
+}
+
+impl Failure {
+    pub fn suspect(halt: impl Into<Halt>) -> Failure {
+        Failure::Suspect(halt.into())
+    }
 }
 
 pub type Attempt<T> = std::result::Result<T, Failure>;
@@ -45,12 +52,12 @@ pub fn check(code: i16, what: impl Display) -> Attempt<()> {
         TopicAuthorizationFailed
         | GroupAuthorizationFailed
         | ClusterAuthorizationFailed
-        | TransactionalIdAuthorizationFailed => Failure::Suspect(format!("{text}; grant the ACLs in docs/kafka.md")),
+        | TransactionalIdAuthorizationFailed => Failure::suspect(format!("{text}; grant the ACLs in docs/kafka.md")),
         InvalidReplicationFactor => {
-            Failure::Suspect(format!("{text}; start more brokers, or lower replication.factor"))
+            Failure::suspect(format!("{text}; start more brokers, or lower replication.factor"))
         }
         InvalidTransactionTimeout => {
-            Failure::Final(Error::Fatal(format!("{text}; lower kafka-option transaction.timeout.ms")))
+            Failure::Final(Error::fatal(format!("{text}; lower kafka-option transaction.timeout.ms")))
         }
         InvalidTopicException
         | InvalidRecord
@@ -58,7 +65,7 @@ pub fn check(code: i16, what: impl Display) -> Attempt<()> {
         | InvalidPartitions
         | PolicyViolation
         | UnsupportedVersion
-        | UnsupportedForMessageFormat => Failure::Final(Error::Fatal(text)),
+        | UnsupportedForMessageFormat => Failure::Final(Error::fatal(text)),
         _ if error.is_retriable() => Failure::Stale(text),
         _ => Failure::Final(Error::Unavailable(text)),
     })
@@ -93,8 +100,8 @@ impl Attempts {
         let is_busy = matches!(failure, Failure::Busy);
         match failure {
             Failure::Final(error) => return Err(error),
-            Failure::Suspect(text) if suspected_at.elapsed() > DOUBT => return Err(Error::Fatal(text)),
-            Failure::Suspect(text) if elapsed > PATIENCE + DOUBT => return Err(Error::Unavailable(text)),
+            Failure::Suspect(halt) if suspected_at.elapsed() > DOUBT => return Err(Error::Fatal(halt)),
+            Failure::Suspect(halt) if elapsed > PATIENCE + DOUBT => return Err(Error::Unavailable(halt.message)),
             Failure::Stale(text) if elapsed > PATIENCE => return Err(Error::Unavailable(text)),
             Failure::Busy if elapsed > PATIENCE => {
                 return Err(Error::Unavailable("Kafka is still finishing an earlier transaction".into()));

@@ -8,7 +8,7 @@ use super::turns::Turn;
 use super::{Client, Partition};
 use crate::kafka::records::{Kind, Malformed, RecordBatch};
 use crate::kafka::usage::Traffic;
-use crate::{Continuity, Error, Message, Result, UNREADABLE};
+use crate::{Continuity, Error, Message, Result};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
@@ -18,6 +18,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use tarn_protocol::{Cause, Halt};
 use tokio::time::Instant;
 use uuid::Uuid;
 
@@ -242,7 +243,7 @@ impl Client {
             } else if self.list_offset(partition, End::Earliest).await? > offset {
                 Ok(None)
             } else if self.list_offset(partition, End::Latest).await? <= offset {
-                Err(Failure::Suspect(lost()))
+                Err(Failure::suspect(lost()))
             } else {
                 Err(Failure::Stale(format!("{partition} moved")))
             }
@@ -371,7 +372,7 @@ impl Client {
             Some(fetched) if fetched.batches.first().is_some_and(|batch| batch.offsets.start <= offset) => {
                 Ok(Some(fetched))
             }
-            Some(fetched) if !fetched.batches.is_empty() => Err(Failure::Final(Error::Fatal(format!(
+            Some(fetched) if !fetched.batches.is_empty() => Err(Failure::Final(Error::fatal(format!(
                 "offset {offset} is missing from {partition}; its cleanup.policy must be delete"
             )))),
             None if self.list_offset(partition, End::Earliest).await? > offset => Ok(None),
@@ -496,17 +497,17 @@ impl Client {
         let offset = place.offset;
         let first = self.list_offset(partition, End::Earliest).await?;
         if offset < first {
-            return Ok(Failure::Final(Error::Fatal(format!(
+            return Ok(Failure::Final(Error::fatal(format!(
                 "the job needs offset {offset} of {partition}, but retention has deleted everything before {first}; \
                  raise the topic's retention"
             ))));
         }
         let end = self.list_offset(partition, End::Latest).await?;
         Ok(if end < offset {
-            Failure::Suspect(partition.truncated(offset, end))
+            Failure::suspect(partition.truncated(offset, end))
         } else if place.leader_epoch.is_some() {
             // Its leader has never heard of that epoch, as when the brokers have been restored from a backup.
-            Failure::Suspect(partition.truncated(offset, offset.saturating_sub(1)))
+            Failure::suspect(partition.truncated(offset, offset.saturating_sub(1)))
         } else {
             Failure::Stale(format!("{partition} moved"))
         })
@@ -541,10 +542,10 @@ fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Op
     }
     check(data.error_code, format_args!("read {partition}"))?;
     if let Ok(end) = u64::try_from(data.diverging_epoch.end_offset) {
-        return Err(Failure::Suspect(partition.truncated(offset, end)));
+        return Err(Failure::suspect(partition.truncated(offset, end)));
     }
     let buffer = data.records.unwrap_or_default();
-    let batches = RecordBatch::split(&buffer).map_err(|why| Failure::Suspect(partition.unreadable(offset, why)))?;
+    let batches = RecordBatch::split(&buffer).map_err(|why| Failure::suspect(partition.unreadable(offset, why)))?;
     let is_caught_up = batches.last().map_or(offset, |batch| batch.offsets.end) as i64 >= data.last_stable_offset;
     let has_open_transaction = data.high_watermark > data.last_stable_offset;
     let aborted = data.aborted_transactions.unwrap_or_default();
@@ -561,7 +562,7 @@ fn scan_batch(
     batch: &RecordBatch,
     mut visit: impl FnMut(Scanned<'_>) -> Result<()>,
 ) -> Result<()> {
-    let unreadable = |why| Error::Fatal(partition.unreadable(batch.offsets.start, why));
+    let unreadable = |why| Error::fatal(partition.unreadable(batch.offsets.start, why));
     let mut plain = Vec::new();
     let (body, buffer) = match batch.is_compressed() {
         true => (batch.decompress(buffer, &mut plain).map_err(unreadable)?, plain.as_slice()),
@@ -595,7 +596,7 @@ impl Partition {
     }
 
     /// The text of the error for records that make no sense.
-    pub fn unreadable(&self, offset: u64, why: Malformed) -> String {
-        format!("{self} {UNREADABLE} {offset} on: {why}")
+    pub fn unreadable(&self, offset: u64, why: Malformed) -> Halt {
+        Halt::new(Cause::UnreadableInput, format!("{self} cannot be read from offset {offset} on: {why}"))
     }
 }

@@ -214,10 +214,12 @@ impl Client {
             Some(ResponseError::MessageTooLarge | ResponseError::RecordListTooLarge) => {
                 return Err(Failure::Final(self.too_large(partition, batch.len(), count)));
             }
-            // The batch before this one was acknowledged, and the partition no longer has it. The next open finds out
-            // whether the sink still does.
+            // Either a stand-in and its predecessor have met, or the partition has lost the batch before this one. The next
+            // open finds out which, and whether the sink still has that.
             Some(ResponseError::OutOfOrderSequenceNumber) => {
-                let text = format!("{partition} seems to have lost messages that Kafka had confirmed");
+                let text = format!(
+                    "{partition} has taken another writer's batch, or has lost messages that Kafka had confirmed"
+                );
                 return Err(Failure::Final(Error::Unavailable(text)));
             }
             _ => {}

@@ -36,7 +36,7 @@ impl Topic {
 
     fn missing(&self) -> Failure {
         match self.id {
-            Some(_) => Failure::Suspect(format!(
+            Some(_) => Failure::suspect(format!(
                 "{self} has been deleted, or deleted and created again, since this job began to use it"
             )),
             None => Failure::Stale(format!("{self} does not exist in Kafka; create it")),

@@ -106,7 +106,7 @@ impl TokenSource {
             .redirect(reqwest::redirect::Policy::none())
             .pool_max_idle_per_host(0)
             .build()
-            .map_err(|why| Error::Fatal(format!("cannot set up a client for {name}: {why}")))?;
+            .map_err(|why| Error::fatal(format!("cannot set up a client for {name}: {why}")))?;
         let fields = [("grant_type", "client_credentials")].into_iter().chain(scope.map(|scope| ("scope", scope)));
         let form = form_urlencoded::Serializer::new(String::new()).extend_pairs(fields).finish();
         let (id, secret) = (id.to_owned(), secret.to_owned());

@@ -214,7 +214,7 @@ impl Client {
     pub(super) fn too_large(&self, partition: &Partition, size_bytes: usize, count: i32) -> Error {
         let topic = &partition.topic;
         if count == 1 {
-            return Error::Fatal(format!(
+            return Error::fatal(format!(
                 "a message of {size_bytes} bytes {TOO_LARGE} {topic}; raise the topic's max.message.bytes"
             ));
         }

@@ -30,7 +30,7 @@ impl Login {
         };
         let response = connection.send(&SaslHandshakeRequest::default().with_mechanism(mechanism.into())).await?;
         if response.error_code != 0 {
-            return Err(Failure::Suspect(format!(
+            return Err(Failure::suspect(format!(
                 "cannot log in to Kafka by {mechanism}: this listener offers the mechanisms {:?}; check sasl.mechanism",
                 response.mechanisms
             )));
@@ -129,7 +129,7 @@ impl Credentials {
 
     fn refused(&self, why: impl Display) -> Failure {
         let (username, mechanism) = (&self.username, self.mechanism.name);
-        Failure::Suspect(format!(
+        Failure::suspect(format!(
             "cannot log in to Kafka as {username:?} by {mechanism}: {why}; check the sasl.* options"
         ))
     }

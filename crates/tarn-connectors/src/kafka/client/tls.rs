@@ -28,7 +28,7 @@ impl Tls {
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
         let name = ServerName::try_from(host.to_owned()).map_err(|error| lost(address, error))?;
         self.0.get().connect(name, tcp).await.map_err(|error| match error.downcast::<rustls::Error>() {
-            Ok(error) => Failure::Suspect(format!(
+            Ok(error) => Failure::suspect(format!(
                 "TLS with the Kafka broker {address} failed: {error}; check the ssl.* options and the port"
             )),
             Err(error) => lost(address, format_args!("{error}, during the TLS handshake")),

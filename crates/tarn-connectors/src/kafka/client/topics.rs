@@ -90,7 +90,7 @@ impl Client {
         if let Some(refusal) = self.create(topic, design.best(), false).await? {
             tracing::warn!("{refusal}; trying without the settings that Kafka refuses");
             if let Some(refusal) = self.create(topic, self.best_allowed(topic, &design).await?, false).await? {
-                return Err(crate::Error::Fatal(format!("{refusal}; ask the cluster's owners to allow that")));
+                return Err(crate::Error::fatal(format!("{refusal}; ask the cluster's owners to allow that")));
             }
         }
         tracing::info!("created {topic} in Kafka");

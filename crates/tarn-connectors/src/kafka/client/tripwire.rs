@@ -89,7 +89,7 @@ impl Wiring {
             }
         }
         // A passing error may have taken the place of its verdict.
-        Err(Failure::Suspect(unheeded(broker)))
+        Err(Failure::suspect(unheeded(broker)))
     }
 }
 
@@ -112,7 +112,7 @@ impl Tripwire {
         } else if let Some(code) = codes().find(|code| *code == ResponseError::TopicAuthorizationFailed.code()) {
             check(code, format_args!("write to {}", self.topic))
         } else {
-            Err(Failure::Final(Error::Fatal(unheeded(&format!("the Kafka broker that leads {partition}")))))
+            Err(Failure::Final(Error::fatal(unheeded(&format!("the Kafka broker that leads {partition}")))))
         }
     }
 }

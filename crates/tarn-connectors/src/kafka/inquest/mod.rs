@@ -57,12 +57,12 @@ pub async fn hold(client: &Client, task: TaskId, transaction: &Transaction, prod
             }
             // Kafka will write no other marker, and the lost one may have been the only commit of a torn transaction.
             Finding::Unfinished if !was_whole => lost_marker(client, task, partition),
-            Finding::Deleted if is_in_doubt => Error::Fatal(format!(
+            Finding::Deleted if is_in_doubt => Error::fatal(format!(
                 "Kafka changed coordinators during task {task}'s last transaction, and has since deleted its messages from \
                  {partition}, so nothing tells whether they were committed; raise the topic's retention"
             )),
-            Finding::Unfinished | Finding::Absent if was_whole => Error::Fatal(partition.lost_output(*floor)),
-            Finding::Aborted if !is_in_doubt => Error::Fatal(partition.lost_output(*floor)),
+            Finding::Unfinished | Finding::Absent if was_whole => Error::fatal(partition.lost_output(*floor)),
+            Finding::Aborted if !is_in_doubt => Error::fatal(partition.lost_output(*floor)),
             _ => continue,
         });
     }
@@ -88,7 +88,7 @@ pub fn lost_marker(client: &Client, task: TaskId, partition: &Partition) -> Erro
         true => ", or a broker of release 4.3 or later never wrote the marker (KAFKA-20734)",
         false => "",
     };
-    Error::Fatal(format!(
+    Error::fatal(format!(
         "Kafka has ended task {task}'s last transaction, but {partition} has no marker for it, so nothing tells whether \
          it was committed there. The partition has lost its end, as by an unclean election, a power loss or a restored \
          backup{other_cause}; see docs/kafka.md for how to prevent that"

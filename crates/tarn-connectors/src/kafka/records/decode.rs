@@ -45,6 +45,8 @@ pub struct RecordBatch {
     pub leader_epoch: i32,
     pub producer_id: i64,
     pub producer_epoch: i16,
+    /// The sequence number that its producer's next batch must begin with.
+    pub next_sequence: i32,
     pub kind: Kind,
     /// The highest of its records'.
     pub timestamp_ms: i64,
@@ -117,10 +119,12 @@ impl RecordBatch {
         Ok(batches)
     }
 
-    /// Whether it has the producer, the epoch and the first sequence number of a batch that was sent.
+    /// Whether it has the producer, the epoch and the sequence numbers of a batch that was sent.
     pub fn is_copy_of(&self, buffer: &[u8], sent: &[u8]) -> bool {
         const STAMP: Range<usize> = HEADER_BYTES - 18..HEADER_BYTES - 4;
-        self.kind == Kind::Plain && buffer[self.body.start - HEADER_BYTES..][STAMP] == sent[STAMP]
+        const LAST_OFFSET_DELTA: Range<usize> = CHECKED_FROM + 2..CHECKED_FROM + 6;
+        let header = &buffer[self.body.start - HEADER_BYTES..];
+        self.kind == Kind::Plain && [STAMP, LAST_OFFSET_DELTA].into_iter().all(|it| header[it.clone()] == sent[it])
     }
 
     /// Whether a fetched buffer begins with a batch that the broker has not cut short.
@@ -156,13 +160,14 @@ impl RecordBatch {
         let mut header = bytes.get(CHECKED_FROM..HEADER_BYTES).ok_or(Malformed::Layout)?;
         let (attributes, last_offset_delta) = (header.get_u16(), header.get_u32());
         let (first_ms, last_ms) = (header.get_i64(), header.get_i64());
-        let (producer_id, producer_epoch, _first_sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
+        let (producer_id, producer_epoch, first_sequence) = (header.get_i64(), header.get_i16(), header.get_i32());
         let base_offset = u64::try_from(base_offset).map_err(|_| Malformed::Layout)?;
         let mut batch = RecordBatch {
             offsets: base_offset..base_offset + u64::from(last_offset_delta) + 1,
             leader_epoch,
             producer_id,
             producer_epoch,
+            next_sequence: first_sequence.wrapping_add_unsigned(last_offset_delta).wrapping_add(1) & i32::MAX,
             timestamp_ms: last_ms,
             kind: if attributes & TRANSACTIONAL_BIT == 0 { Kind::Plain } else { Kind::Transactional },
             body: place.start + HEADER_BYTES..place.end,

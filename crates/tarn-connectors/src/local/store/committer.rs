@@ -50,7 +50,7 @@ impl<T: Send + 'static> Committer<T> {
         let thread = std::thread::Builder::new()
             .name("committer".into())
             .spawn(move || commit_groups(&database, tables, queued, &shared_trouble))
-            .map_err(|error| Error::Fatal(format!("cannot start the store's thread: {error}")))?;
+            .map_err(|error| Error::fatal(format!("cannot start the store's thread: {error}")))?;
         Ok(Committer { running: Some((writes, thread)), trouble })
     }
 

@@ -45,7 +45,7 @@ struct Witness {
 
 impl Database {
     pub fn open(dir: &Path) -> Result<Database> {
-        let cannot_open = |error| Error::Fatal(format!("cannot open the store in {}: {error}", dir.display()));
+        let cannot_open = |error| Error::fatal(format!("cannot open the store in {}: {error}", dir.display()));
         let (rocks_dir, witness_path) = (dir.join("rocks"), dir.join(WITNESS_FILE));
         std::fs::create_dir_all(&rocks_dir).map_err(cannot_open)?;
         let confirmed = read_witness(&witness_path)?;
@@ -162,7 +162,7 @@ impl Witness {
 fn read_witness(path: &Path) -> Result<u64> {
     let unreadable = |how: &dyn Display| {
         let path = path.display();
-        Error::Fatal(format!("{path} is damaged: {how}; if you trust the files beside it, delete it and start again"))
+        Error::fatal(format!("{path} is damaged: {how}; if you trust the files beside it, delete it and start again"))
     };
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == NotFound => Vec::new(),
@@ -183,7 +183,7 @@ fn count_writes(rocks: &DB, dir: &Path) -> Result<u64> {
 }
 
 fn damaged(dir: &Path, how: impl Display) -> Error {
-    Error::Fatal(format!(
+    Error::fatal(format!(
         "the store in {} is damaged: {how}; restore the job's folder from a backup, or start afresh in another",
         dir.display()
     ))

@@ -41,7 +41,7 @@ impl Store {
 
     pub(crate) async fn trim_ledger(&self, instance: u64, tasks: u32, mark: u64) -> Result<()> {
         if tasks > TASKS_MAX {
-            return Err(Error::Fatal(format!("the ledger serves at most {TASKS_MAX} tasks, not {tasks}")));
+            return Err(Error::fatal(format!("the ledger serves at most {TASKS_MAX} tasks, not {tasks}")));
         }
         let trim = self.0.committer.write(move |tables, group| {
             // Starting from the last trim keeps the deleted ranges apart; RocksDB is slow with many that overlap.

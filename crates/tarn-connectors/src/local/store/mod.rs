@@ -131,7 +131,7 @@ impl Store {
                 return Ok(*layout);
             }
             if tables.layouts.len() >= STREAMS_MAX {
-                return Err(Error::Fatal(format!("no room for stream {key:?}: the store has {STREAMS_MAX} already")));
+                return Err(Error::fatal(format!("no room for stream {key:?}: the store has {STREAMS_MAX} already")));
             }
             let layout = Layout { number: tables.layouts.len() as u32, partitions };
             tables.layouts.put(&mut group.batch, key, layout);

@@ -74,7 +74,7 @@ impl Store {
             {
                 let end = end_of(partition);
                 tables.resumptions.cut_back.insert(number);
-                return Err(Error::Fatal(format!(
+                return Err(Error::fatal(format!(
                     "the job has read partition {partition} of stream {name:?} up to offset {offset}, but it has been \
                      cut back to {end}, as when the job's folder is restored from a backup; use the newest folder"
                 )));

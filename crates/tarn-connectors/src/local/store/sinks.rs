@@ -34,13 +34,13 @@ impl Sinks {
     fn check_claim(&self, job: &JobIdentity, new: bool) -> Result<()> {
         let name = &job.name;
         if !new && self.claims.get(&job.instance).is_none() {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "the control store remembers job {name:?} but the launcher's store does not, so its output and \
                  ledger are lost; restore the job's folder, or start afresh with an empty control store"
             )));
         }
         if self.claims.get(&job.instance).is_some_and(|own| own.name.is_empty()) {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "this run of job {name:?} has been retired, since the job has moved to another control store"
             )));
         }
@@ -49,7 +49,7 @@ impl Sinks {
             other.instance != job.instance && other.name == job.name && shares_output
         };
         if self.claims.rows().any(|(_, other)| is_rival(other)) {
-            return Err(Error::Fatal(format!(
+            return Err(Error::fatal(format!(
                 "another run of job {name:?} has the same output, and this control store knows nothing of it, so it \
                  would write everything twice; give it the control store that it had, or start afresh in another folder"
             )));
@@ -139,7 +139,7 @@ impl Store {
         for name in &job.outputs {
             streams.push(Sorted::new(self.stream(name).await?, task.0.into(), size_bytes));
         }
-        let malformed = || Error::Fatal(format!("task {task} sent output that is cut short or for an unknown stream"));
+        let malformed = || Error::fatal(format!("task {task} sent output that is cut short or for an unknown stream"));
         for frame in &frames {
             let mut rest = &frame[..];
             while !rest.is_empty() {

@@ -34,6 +34,7 @@ pub(super) struct Failover {
 const RESTARTED: &str = "the job was restarted";
 
 /// What is wrong with the job.
+#[allow(clippy::large_enum_variant, reason = "there is one at a time, on the stack")]
 pub(crate) enum Verdict {
     Healthy,
     /// Something is, but it is too soon to act.

@@ -127,7 +127,7 @@ impl Ticker {
         self.late_at = self.lag.is_late().then_some(now).or(self.late_at);
         if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier && !self.is_held {
             (self.frontier, self.awaited) = (self.standing.tick, WorkerId::default());
-            self.pace.on_frontier(now, config, self.frontier);
+            self.pace.on_frontier(now, config, self.frontier, self.lag);
         }
     }
 

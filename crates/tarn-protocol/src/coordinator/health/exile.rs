@@ -6,7 +6,7 @@
 
 use super::{Fault, Finding, Health};
 use crate::coordinator::failover::takeover::survives;
-use crate::{Member, Record, Time, WorkerId};
+use crate::{Assignment, Member, Record, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A job does without one host for so many that it has.
@@ -31,10 +31,10 @@ impl Exiles {
 
 impl Health {
     /// Takes each finding that is acted on.
-    pub(super) fn exile(&mut self, now: Time, finding: &Finding) {
+    pub(super) fn exile(&mut self, now: Time, workers: &[WorkerId], fault: Fault) {
         let hosts = self.count_hosts(now) as u32;
-        let members = finding.workers.iter().filter_map(|worker| self.assignment.member(*worker));
-        for member in Vec::from_iter(members.filter(|member| self.may_recur(member, finding.fault))) {
+        let members = workers.iter().filter_map(|worker| self.assignment.member(*worker));
+        for member in Vec::from_iter(members.filter(|member| self.may_recur(member, fault))) {
             let (_, failures) = self.hosts.past(&member.host);
             let time = (self.policy.return_wait * hosts / 2).saturating_mul(2u32.saturating_pow(failures));
             let exile = self.exiles.0.entry(member.host.clone()).or_default();
@@ -42,6 +42,24 @@ impl Health {
             exile.until = now + time.min(self.policy.exile_max);
         }
         self.review_exiles(now);
+    }
+
+    /// Has a spare keep out whom the leader does, in case it comes to lead. The record does not say why a member is missing
+    /// from the `next` assignment, so one that the spare hears, and that has no fault to show, is taken to have been slow.
+    pub fn exile_as_the_leader_has(&mut self, now: Time, next: &Assignment) {
+        let old = self.assignment.clone();
+        let evicted = old.members.iter().filter(|it| next.member(it.id).is_none() && !old.leaving.contains(&it.id));
+        for worker in evicted.map(|member| member.id) {
+            let Some(heart) = self.heartbeats.get(worker).filter(|heart| !heart.reset) else { continue };
+            let was_silent = !self.heartbeats.is_prompt(now, worker) || now < heart.back_at + self.policy.silence;
+            let fault = match () {
+                () if was_silent => Fault::Silent,
+                () if self.brokers.is_cut_off(worker) => Fault::CutFromBroker,
+                () if self.disks.is_unusable(worker) => Fault::DiskStuck,
+                () => Fault::Starved,
+            };
+            self.exile(now, &[worker], fault);
+        }
     }
 
     /// Whether only work would show that the fault is over. One pause says little, and its worker has files that the job wants.

@@ -45,6 +45,10 @@ impl Disks {
         (self.0.values().map(|it| it.primary_bytes).fold(0, u64::saturating_add), room_bytes)
     }
 
+    pub fn is_unusable(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_some_and(|account| account.unusable_since.is_some())
+    }
+
     pub fn is_any_full(&self) -> bool {
         self.0.values().any(|account| account.disk.is_full)
     }

@@ -37,20 +37,29 @@ pub(super) struct Ways {
     lossy_brokers: BTreeMap<u64, Time>,
     /// The workers that were evicted for their losses, and when each last had one.
     kept_out: BTreeMap<WorkerId, Time>,
+    /// When the newest members joined. What they lost before, as in a cut that has healed, held nobody up.
+    joined_at: BTreeMap<WorkerId, Time>,
 }
 
 impl Ways {
     pub fn on_losses(&mut self, now: Time, worker: WorkerId, losses: Losses, leader: CoordinatorId) {
-        let is_own = |(peer, bits): &(Peer, u32)| match peer {
-            _ if bits & 1 == 0 => false,
-            Peer::Broker(broker) => !self.lossy_brokers.contains_key(broker),
-            Peer::Coordinator(coordinator) => *coordinator == leader,
-            Peer::Worker(_) => false,
-        };
-        if losses.0.iter().any(is_own) {
+        if losses.0.iter().any(|(peer, bits)| bits & 1 != 0 && self.shows_own_loss(*peer, leader)) {
             self.kept_out.entry(worker).and_modify(|at| *at = now);
         }
         self.said.insert(worker, (now, losses));
+    }
+
+    /// Whether a wait for this peer speaks against a worker that is no member.
+    fn shows_own_loss(&self, peer: Peer, leader: CoordinatorId) -> bool {
+        match peer {
+            Peer::Broker(broker) => !self.lossy_brokers.contains_key(&broker),
+            Peer::Coordinator(coordinator) => coordinator == leader,
+            Peer::Worker(_) => false,
+        }
+    }
+
+    pub fn follow(&mut self, now: Time, old: &Assignment, new: &Assignment) {
+        self.joined_at.extend(new.members.iter().filter(|it| old.member(it.id).is_none()).map(|it| (it.id, now)));
     }
 
     pub fn keep_out(&mut self, now: Time, worker: WorkerId) {
@@ -87,7 +96,15 @@ impl Ways {
         let members = self.said.iter().filter_map(|(worker, said)| Some((assignment.member(*worker)?, said)));
         members.flat_map(move |(member, (at, losses))| {
             let intervals = (now - *at).div_duration_f32(policy.heartbeat) as u32;
-            losses.after(intervals).map(|(peer, bits)| (member.id, &member.host, peer, bits))
+            let as_member = move |worker: WorkerId| {
+                let intervals = self.joined_at.get(&worker).map(|at| (now - *at).div_duration_f32(policy.heartbeat));
+                !u32::MAX.unbounded_shl(intervals.map_or(u32::BITS, |it| it as u32))
+            };
+            losses.after(intervals).filter_map(move |(peer, bits)| {
+                let other = if let Peer::Worker(other) = peer { as_member(other) } else { u32::MAX };
+                let bits = bits & as_member(member.id) & other;
+                (bits != 0).then_some((member.id, &member.host, peer, bits))
+            })
         })
     }
 
@@ -110,6 +127,7 @@ impl Health {
             return;
         }
         ways.said.retain(|_, (at, _)| now < *at + policy.heartbeat * Losses::INTERVALS);
+        ways.joined_at.retain(|_, at| now < *at + policy.heartbeat * Losses::INTERVALS);
         ways.lossy_brokers.retain(|_, at| now < *at + policy.aftermath);
         // An evicted worker sends little but heartbeats, so it takes a while to show that it loses none.
         ways.kept_out.retain(|_, at| now < *at + policy.patience);
@@ -169,9 +187,18 @@ impl Health {
         Some(Stall { host: host.clone(), uncharged, finding: Finding { workers, ..stall.finding }, ..stall })
     }
 
-    /// Whether a worker that was evicted for its losses still has them. As a standby it would hold the job up again.
-    pub fn is_still_lossy(&self, worker: WorkerId) -> bool {
-        self.ways.kept_out.contains_key(&worker)
+    /// Whether a worker that was evicted for its losses still has them, or one that was cut off has connections that wait for
+    /// their next retry. As a standby it would hold the job up again.
+    pub fn is_still_lossy(&self, now: Time, worker: WorkerId) -> bool {
+        let is_waiting = |(at, losses): &(Time, Losses)| {
+            let mut latest = losses.after((now - *at).div_duration_f32(self.policy.heartbeat) as u32);
+            latest.any(|(peer, bits)| {
+                bits & LATEST_INTERVALS != 0
+                    && bits.count_ones() >= STALLING_INTERVALS
+                    && self.ways.shows_own_loss(peer, self.assignment.leader)
+            })
+        };
+        self.ways.kept_out.contains_key(&worker) || self.ways.said.get(&worker).is_some_and(is_waiting)
     }
 
     /// Whether it is the leader that loses packets: more hosts than are tolerated, and a quarter of all, lose them on their

@@ -4,7 +4,7 @@
 //! every worker sends heartbeats on time, hears both brokers and loses no time, and the control store answers.
 
 use super::*;
-use crate::message::{Broker, DiskWait, LoopState, Reach};
+use crate::message::{Broker, DiskWait, LoopState, Peer, Reach};
 use crate::{Epoch, Placement, Progress, StandbySlot, TaskId, Tick};
 use Trouble::*;
 use std::ops::Range;
@@ -243,6 +243,41 @@ fn starvation() {
         ("half of them", &half, "none"),
     ]);
     check(Config::default(), false, &[("a last copy", &[(0..EVER, Starved(2, 100))], "none")]);
+}
+
+/// After a cut, a connection goes on waiting until its next retry.
+#[test]
+fn what_a_worker_lost_before_it_was_let_in_again_does_not_count_against_it() {
+    let is_evicted = |lossy_until_millis: u64| {
+        let (mut health, mut losses) = (Health::new(&Config::default()), Losses::default());
+        let [without, with] = [record(1, 1..WORKERS, true), record(2, 0..WORKERS, true)];
+        health.follow(Time::ZERO, &without.assignment, false);
+        (0..ORIGIN_MILLIS + 3000).step_by(50).any(|millis| {
+            let (now, record) = (Time::from_millis(millis), if millis < ORIGIN_MILLIS { &without } else { &with });
+            if millis == ORIGIN_MILLIS {
+                health.follow(now, &with.assignment, false);
+            }
+            with.assignment.members.iter().for_each(|member| observe(&mut health, now, member, &[]));
+            losses.advance((millis < ORIGIN_MILLIS + lossy_until_millis).then_some(Peer::Broker(1)));
+            health.observe(now, WorkerId(0), Evidence::Losses(losses.clone()));
+            health.on_store_answer(now);
+            health.on_poll(now, Duration::from_millis(50));
+            health.weigh_stalls(now, record);
+            matches!(health.judge(now, record), Verdict::Replace(_))
+        })
+    };
+    assert_eq!([400, 1500].map(is_evicted), [false, true]);
+}
+
+#[test]
+fn nor_is_it_let_in_while_a_connection_still_waits_for_the_cut() {
+    let (mut health, mut losses, worker) = (Health::new(&Config::default()), Losses::default(), WorkerId(0));
+    let is_kept_out = [[true; 4].as_slice(), &[true; 16], &[false; 2], &[false]].map(|intervals| {
+        intervals.iter().for_each(|waits| losses.advance(waits.then_some(Peer::Broker(1))));
+        health.observe(Time::ZERO, worker, Evidence::Losses(losses.clone()));
+        health.is_still_lossy(Time::ZERO, worker)
+    });
+    assert_eq!(is_kept_out, [false, true, true, false]);
 }
 
 #[test]

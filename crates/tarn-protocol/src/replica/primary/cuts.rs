@@ -6,7 +6,7 @@ use super::{Phase, Primary};
 use crate::background::Chore;
 use crate::cut::{Cut, Piece, Revision, Tail};
 use crate::replica::Cx;
-use crate::{JobPhase, Safeguard, Tick, TraceEvent, wire};
+use crate::{Halt, JobPhase, Safeguard, Tick, TraceEvent, wire};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -56,7 +56,7 @@ impl Cuts {
 
 impl Primary {
     /// Moves the clock on to `tick`, first recording the cut that lies between, if one does.
-    pub(super) fn advance(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+    pub(super) fn advance(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), Halt> {
         assert!(matches!(self.phase, Phase::Live), "a task takes no cut while it replays");
         // A cut of an earlier epoch that this task has not recorded can never complete.
         if let Some(cut) = tick.cut().filter(|cut| *cut > self.clock && cut.epoch == cx.assignment().epoch) {
@@ -82,7 +82,7 @@ impl Primary {
         self.cuts.is_wanted = cx.config().cut_interval > cx.config().silence && self.standbys.await_cut();
     }
 
-    fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+    fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), Halt> {
         self.send_held_cut(cx);
         let changed = cx.driver.cut(self.role, self.standbys.any_fed())?;
         changed.chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));

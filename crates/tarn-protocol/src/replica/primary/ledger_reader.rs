@@ -8,11 +8,11 @@
 //! of the other steps up to the target it has only some, and zombies may add more while it is read. So a log may end early,
 //! and two rollbacks may end it at different places.
 
-use super::Primary;
+use super::{Phase, Primary};
 use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
 use crate::replica::Cx;
-use crate::{Epoch, Finality, JobPhase, LEDGER_LOSS, Reliance, Role, Safeguard, TaskId, Tick, TraceEvent, wire};
+use crate::{Epoch, Finality, Halt, JobPhase, Reliance, Role, Safeguard, TaskId, Tick, TraceEvent, wire};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -70,7 +70,7 @@ impl Reader {
     }
 
     /// Gives the steps that the next page settles, and whether a zombie's follow them.
-    fn take(&mut self, entries: Vec<Bytes>) -> Result<(Log, bool), String> {
+    fn take(&mut self, entries: Vec<Bytes>) -> Result<(Log, bool), Halt> {
         for entry in entries {
             let damaged = |error| format!("task {}'s ledger is damaged: {error}", self.primary.task);
             let written: Steps = wire::decode(&entry).map_err(damaged)?;
@@ -111,7 +111,7 @@ pub(crate) struct Survey {
 
 impl Survey {
     /// Starts from a checkpoint's `part`. Each of `pages` is the first offset in the page of that number.
-    pub fn new(cx: &Cx, primary: Role, part: Option<Bytes>, pages: Vec<u64>) -> Result<Survey, String> {
+    pub fn new(cx: &Cx, primary: Role, part: Option<Bytes>, pages: Vec<u64>) -> Result<Survey, Halt> {
         let cut = part.map(|part| Cut::decode(&part)).transpose();
         let cut =
             cut.map_err(|error| format!("task {}'s checkpoint is damaged: {error}", primary.task))?.unwrap_or_default();
@@ -143,7 +143,7 @@ impl Survey {
         self.reader.ask(cx)
     }
 
-    pub fn on_page(&mut self, cx: &mut Cx, page: usize, entries: Vec<Bytes>) -> Result<(), String> {
+    pub fn on_page(&mut self, cx: &mut Cx, page: usize, entries: Vec<Bytes>) -> Result<(), Halt> {
         self.reader.receive(page, entries);
         while let Some(entries) = self.reader.next_page() {
             self.take_page(cx, entries)?;
@@ -151,7 +151,21 @@ impl Survey {
         Ok(())
     }
 
-    fn take_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), String> {
+    /// Rule 8, for a task that is restored again while its consumers keep its predecessor's frames. If the ledger has lost a
+    /// seal since then, the steps that it hid are back, and no consumer would check their frames. Under local finality a seal
+    /// that is missing need be no loss, so only a whole rollback can tell.
+    fn may_differ_from_last_reading(&self, cx: &Cx) -> bool {
+        let Reader { primary, target, by, is_contested, .. } = self.reader;
+        let lacks_seal = cx.placement(primary.task).predecessor_in(target.epoch).is_some_and(|due| by < due);
+        // A later seal may have voided the incarnation that now overrules another.
+        let has_overruled = by != self.cut.by && is_contested;
+        cx.config().finality == Finality::Local
+            && primary.since > cx.shared.record.assignment.rollback
+            && !cx.shared.topology.consumers(primary.task).is_empty()
+            && (lacks_seal || has_overruled)
+    }
+
+    fn take_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), Halt> {
         let (role, (log, met_zombie)) = (self.role(), self.reader.take(entries)?);
         if met_zombie {
             cx.driver.mark(role.task, TraceEvent::StoppedAtZombieStep);
@@ -172,10 +186,10 @@ impl Survey {
 
 /// Rule 12: whoever ran this task at `tick` had its seal in the ledger. If that is gone, the steps that it hid are back,
 /// and they could replay without a fault into a history that is not the committed one.
-fn check_seal(cx: &Cx, task: TaskId, last_by: Epoch, tick: Tick) -> Result<(), String> {
+fn check_seal(cx: &Cx, task: TaskId, last_by: Epoch, tick: Tick) -> Result<(), Halt> {
     match cx.placement(task).predecessor_in(tick.epoch) {
         Some(due) if last_by < due && cx.config().keeps(Safeguard::Seal) => {
-            Err(format!("{LEDGER_LOSS}: task {task}'s log has nothing of incarnation {due}"))
+            Err(Halt::ledger_loss(format!("task {task}'s log has nothing of incarnation {due}")))
         }
         _ => Ok(()),
     }
@@ -199,7 +213,7 @@ pub(super) struct Rereading {
 
 impl Primary {
     /// Rule 9: starts from a checkpoint, to replay the ledger through the target. Nobody has anything to be asked for.
-    pub fn roll_back(cx: &mut Cx, survey: Survey) -> Result<Primary, String> {
+    pub fn roll_back(cx: &mut Cx, survey: Survey) -> Result<Primary, Halt> {
         let (role, inherited_end) = (survey.role(), survey.reader.end);
         if cx.shared.record.pending_waiver().is_some() {
             return Ok(Primary::without_log(cx, role, survey.cut));
@@ -208,7 +222,13 @@ impl Primary {
             cx.driver.mark(role.task, TraceEvent::OverruledInLedger);
         }
         check_seal(cx, role.task, survey.reader.by, whole_through(cx))?;
+        let may_differ = survey.may_differ_from_last_reading(cx);
         let mut primary = Primary::new(cx, role, survey.cut);
+        if may_differ {
+            cx.driver.mark(role.task, TraceEvent::RestoreAbandoned);
+            primary.phase = Phase::LostDecisions;
+            return Ok(primary);
+        }
         primary.inputs.relied = survey.relied;
         // These steps are final and came from the ledger, so writing them again would add nothing.
         (primary.to_ledger, primary.in_ledger) = (inherited_end, inherited_end);
@@ -225,10 +245,10 @@ impl Primary {
 
     /// Rule 9: ends the log before its next step, which has this `tick` and needs a frame that will not come. No committed
     /// output came from that step, unless the ledger has lost entries, and then a sink finds that its log is too short.
-    pub(super) fn drop_orphans(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+    pub(super) fn drop_orphans(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), Halt> {
         if tick <= whole_through(cx) {
             let task = self.role.task;
-            return Err(format!("{LEDGER_LOSS}: task {task} consumed more than its producers' logs explain"));
+            return Err(Halt::ledger_loss(format!("task {task} consumed more than its producers' logs explain")));
         }
         self.log.drop_from(self.offset);
         (self.rereading, self.to_ledger, self.in_ledger) = (None, self.offset, self.offset);
@@ -239,7 +259,7 @@ impl Primary {
 
     /// Rule 12: under local finality a sink's commit vouches only for that sink's own seal. That is enough, since a producer
     /// that replays another history makes frames that fail their consumers' checksums.
-    pub(super) fn check_sink_seal(&self, cx: &Cx) -> Result<(), String> {
+    pub(super) fn check_sink_seal(&self, cx: &Cx) -> Result<(), Halt> {
         let record = &cx.shared.record;
         let has_read_ledger =
             record.is_restoring() && record.progress.phase != JobPhase::Reshaping && record.pending_waiver().is_none();
@@ -251,7 +271,7 @@ impl Primary {
 
     /// Lets go of the steps that have been replayed, and asks for more in time. Nobody needs them from this task: they
     /// are final and in the ledger, and every standby will begin at a later cut.
-    pub(super) fn turn_ledger_page(&mut self, cx: &mut Cx) -> Result<(), String> {
+    pub(super) fn turn_ledger_page(&mut self, cx: &mut Cx) -> Result<(), Halt> {
         if self.rereading.is_some() {
             self.log.drop_before(self.final_offset);
         }
@@ -273,7 +293,7 @@ impl Primary {
         Ok(())
     }
 
-    pub fn on_ledger_page(&mut self, cx: &mut Cx, page: usize, entries: Vec<Bytes>) -> Result<(), String> {
+    pub fn on_ledger_page(&mut self, cx: &mut Cx, page: usize, entries: Vec<Bytes>) -> Result<(), Halt> {
         // The log may have been ended while this page was on its way.
         let Some(rereading) = &mut self.rereading else { return Ok(()) };
         rereading.reader.receive(page, entries);

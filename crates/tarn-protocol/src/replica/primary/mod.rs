@@ -32,7 +32,7 @@ use crate::driver::Event;
 use crate::log::{Fragments, Log, Steps};
 use crate::message::{Ack, Body, Frames, FromStandby};
 use crate::replica::{Backlog, Cx};
-use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, Settling, TaskId, Tick, Time, TraceEvent, WorkerId};
+use crate::{Epoch, Halt, Role, Safeguard, Settling, TaskId, Tick, Time, TraceEvent, WorkerId};
 use bytes::Bytes;
 use cuts::Cuts;
 use debts::{Debt, Debts};
@@ -226,7 +226,7 @@ impl Primary {
 
     /// Takes a step or a few if it `has_turn`, and sends what is ready. Returns whether there is more to do at once, or else why the
     /// job must stop.
-    pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
+    pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, Halt> {
         let ticks = Some((cx.shared.heard, cx.shared.frontier, cx.shared.settling));
         if std::mem::replace(&mut self.polled_at, ticks) == ticks
             && !cx.driver.is_step_time()
@@ -242,11 +242,11 @@ impl Primary {
             Phase::Gathering(_) => false,
             Phase::LostDecisions => return Ok(false),
             Phase::LostLedger(consumer) => {
-                return Err(format!(
-                    "{LEDGER_LOSS}: task {consumer} consumed more than task {}'s \
+                return Err(Halt::ledger_loss(format!(
+                    "task {consumer} consumed more than task {}'s \
                      log explains",
                     self.role.task
-                ));
+                )));
             }
         };
         self.pass_on(cx)?;
@@ -262,7 +262,7 @@ impl Primary {
             && self.sink.as_ref().is_none_or(|sink| !sink.is_preparing)
     }
 
-    fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {
+    fn pass_on(&mut self, cx: &mut Cx) -> Result<(), Halt> {
         // A successor must acknowledge as much as its predecessor did, or its producers' replays would pass their limits.
         let is_new = cx.shared.frontier.epoch < self.role.since;
         self.count_final(if is_new { cx.shared.highest_frontier() } else { cx.shared.frontier });

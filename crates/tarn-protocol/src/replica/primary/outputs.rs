@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// So a channel whose frames really were lost waits for two silences at most.
 const PROBES_SPARED_MAX: u8 = 3;
+/// A consumer that has taken no frame for so many sweeps may have stalled.
+const STALLED_SWEEPS: u8 = 2;
 
 #[derive(Default)]
 pub(super) struct Outputs {
@@ -47,6 +49,8 @@ pub(super) struct Outputs {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sizes {
     pub unsent: usize,
+    /// Those of the unsent that wait for credit from a consumer which is at work, and is only slower than this task.
+    pub surplus: usize,
     /// Includes the unsent.
     pub unconsumed: usize,
     pub kept: usize,
@@ -80,6 +84,8 @@ struct Peer {
     owed: VecDeque<(u64, usize)>,
     owed_bytes: usize,
     credited: u64,
+    /// How many sweeps have found it owing credit since `credited` last rose.
+    idle_sweeps: u8,
     relied: Reliance,
     /// It has no step below this left to replay.
     replayed_below: Tick,
@@ -354,6 +360,10 @@ impl Outputs {
         for channel in self.unsettled.clone().ones() {
             let output = &mut self.outputs[channel];
             self.unsettled.set(channel, output.is_unsettled());
+            if output.peer.owed_bytes > 0 && output.peer.idle_sweeps < STALLED_SWEEPS {
+                output.peer.idle_sweeps += 1;
+                output.recount(&mut self.sizes);
+            }
             let patience = output.patience(cx);
             if output.peer.flow.probe_is_due(cx.now, output.is_unsettled(), patience) {
                 output.probe_within_limit(cx, self.role.task);
@@ -419,9 +429,12 @@ impl OutputChannel {
     fn recount(&mut self, totals: &mut Sizes) {
         let unconsumed = self.log.bytes_from(self.consumed);
         let unsent = self.log.bytes_from(self.consumed.max(self.peer.flow.sent));
-        let new = Sizes { unsent, unconsumed, kept: self.log.bytes_from(0) - unconsumed };
+        let is_outrun = self.peer.owed_bytes >= self.credit_bytes && self.peer.idle_sweeps < STALLED_SWEEPS;
+        let surplus = if is_outrun { unsent } else { 0 };
+        let new = Sizes { unsent, surplus, unconsumed, kept: self.log.bytes_from(0) - unconsumed };
         let old = std::mem::replace(&mut self.sizes, new);
         totals.unsent = totals.unsent - old.unsent + new.unsent;
+        totals.surplus = totals.surplus - old.surplus + new.surplus;
         totals.unconsumed = totals.unconsumed - old.unconsumed + new.unconsumed;
         totals.kept = totals.kept - old.kept + new.kept;
     }
@@ -543,7 +556,9 @@ impl Peer {
         (self.located, self.relied, self.seal) = (true, ack.relied, self.seal.max(ack.seal));
         self.replayed_below = self.replayed_below.max(ack.replaying_at.unwrap_or(Tick::MAX));
         self.flow.on_receipt(ack.receipt);
-        self.credited = self.credited.max(ack.credited);
+        if ack.credited > self.credited {
+            (self.credited, self.idle_sweeps) = (ack.credited, 0);
+        }
         if ack.receipt.resend {
             // The decisions that those frames carried were lost with them.
             self.carried_end = 0;

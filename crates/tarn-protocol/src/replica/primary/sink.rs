@@ -14,7 +14,7 @@ use crate::cut::Tail;
 use crate::driver::{Commit, Event};
 use crate::flow::take_bytes;
 use crate::replica::Cx;
-use crate::{JobPhase, LEDGER_LOSS, Role, Safeguard, Settling, Stamp, Tick, Time, TraceEvent};
+use crate::{Halt, JobPhase, Role, Safeguard, Settling, Stamp, Tick, Time, TraceEvent};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -90,7 +90,7 @@ impl Sink {
             inherited: None,
             stored_tick: Tick::ZERO,
             highest_tick: Tick::ZERO,
-            settles: cx.shared.topology.locate(role.task).1 == 0,
+            settles: cx.shared.topology.settles(role.task),
             settled: Tick::ZERO,
             has_committed: false,
             is_preparing: false,
@@ -192,7 +192,7 @@ impl Sink {
 
     /// Commits what is final or was made by the log up to `safe_end`, if no commit is under way. The driver may prepare
     /// for that as soon as there is any output.
-    pub fn commit(&mut self, cx: &mut Cx, safe_end: u64) -> Result<(), String> {
+    pub fn commit(&mut self, cx: &mut Cx, safe_end: u64) -> Result<(), Halt> {
         let Phase::Idle(counts) = self.phase else { return Ok(()) };
         // Until a waiver has a checkpoint, a rollback needs the store's count as it was.
         if cx.shared.record.pending_waiver().is_some() {
@@ -253,20 +253,21 @@ impl Sink {
     }
 
     /// Rule 12: a store that has forgotten something must stop the job, since going on would repeat or skip output.
-    fn check_count(&self, committed: u64) -> Result<(), String> {
+    fn check_count(&self, committed: u64) -> Result<(), Halt> {
         let task = self.role.task;
         if committed < self.log.first() {
             return Err(format!(
                 "the output store has lost transactions that it confirmed: task {task} had committed {} batches, and \
                  it now shows {committed}",
                 self.log.first()
-            ));
+            )
+            .into());
         }
         match self.found.zip(self.inherited) {
-            Some((found, inherited)) if found > inherited => Err(format!(
-                "{LEDGER_LOSS}: task {task} has committed {found} batches, and its \
+            Some((found, inherited)) if found > inherited => Err(Halt::ledger_loss(format!(
+                "task {task} has committed {found} batches, and its \
                  log explains only {inherited}"
-            )),
+            ))),
             _ => Ok(()),
         }
     }

@@ -4,7 +4,7 @@ use super::{Phase, Primary};
 use crate::driver::{Offer, StepResult};
 use crate::log::Step;
 use crate::replica::{Activity, Backpressure, Cx, Shared};
-use crate::{JobPhase, Limits, Stamp, Tick};
+use crate::{Halt, JobPhase, Limits, Stamp, Tick};
 
 /// A replay yields to the worker's other tasks after this many steps, or this many messages' worth of output.
 const REPLAY_STEPS_MAX: usize = 64;
@@ -15,7 +15,7 @@ const REPLAY_BACKLOG_FACTOR: usize = 2;
 
 impl Primary {
     /// Takes one live step, if there is anything to do and room for the result. Returns whether frames are left over.
-    pub(super) fn work(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
+    pub(super) fn work(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, Halt> {
         // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
         self.advance(cx, cx.shared.heard)?;
         let phase = cx.progress().phase;
@@ -62,7 +62,7 @@ impl Primary {
     }
 
     /// Replays a few steps of the inherited log. Returns whether it could go on at once.
-    pub(super) fn replay(&mut self, cx: &mut Cx) -> Result<bool, String> {
+    pub(super) fn replay(&mut self, cx: &mut Cx) -> Result<bool, Halt> {
         self.turn_ledger_page(cx)?;
         let mut made_bytes = 0;
         for _ in 0..REPLAY_STEPS_MAX {
@@ -98,7 +98,7 @@ impl Primary {
             let mut made = self.run(cx, &step.decisions, &step.inputs)?;
             // Rule 12. The output has not left yet, and now never will.
             if checksum(&mut made) != step.checksum {
-                return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
+                return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses).into());
             }
             cx.driver.check_state(self.role, &step.kept, &made.kept)?;
             made_bytes += made.sink.len() + made.frames.iter().map(|(_, frame)| frame.len()).sum::<usize>();
@@ -115,7 +115,7 @@ impl Primary {
 
     /// A frame that is read only in part is not taken. So its credit is not returned, its producer's cuts keep it, and
     /// no watermark passes it.
-    fn run(&mut self, cx: &mut Cx, decisions: &[u8], inputs: &[u32]) -> Result<StepResult, String> {
+    fn run(&mut self, cx: &mut Cx, decisions: &[u8], inputs: &[u32]) -> Result<StepResult, Halt> {
         let Some((producer, frame)) = self.inputs.lone_frame(inputs) else {
             return cx.driver.run(self.role, decisions, &self.inputs.take(inputs));
         };
@@ -198,11 +198,12 @@ impl Primary {
         let Limits { unsent_bytes, unconsumed_bytes, unconfirmed_steps, unheld_bytes, .. } = shared.config.limits;
         let (sizes, confirmed) = (&self.outputs.sizes, self.confirmed(&shared.config));
         let uncommitted_bytes = self.uncommitted_bytes();
+        let are_consumers_behind = sizes.unsent >= unsent_bytes || sizes.surplus > shared.config.limits.surplus_bytes();
         if self.log.end() - confirmed >= unconfirmed_steps {
             Some(if self.in_ledger <= confirmed { Backpressure::Ledger } else { Backpressure::Standbys })
         } else if self.standbys.unheld_bytes >= unheld_bytes || self.standbys.lack_room() {
             Some(Backpressure::Standbys)
-        } else if sizes.unsent >= unsent_bytes && !shared.is_taking_over() {
+        } else if are_consumers_behind && !shared.is_taking_over() {
             Some(Backpressure::Consumers)
         } else if sizes.unconsumed + uncommitted_bytes >= unconsumed_bytes {
             Some(if uncommitted_bytes > sizes.unconsumed { Backpressure::Commits } else { Backpressure::Consumers })

@@ -13,7 +13,7 @@ use anyhow::{Result, anyhow, bail};
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Continuity, Extent, StartingOffsets};
-use tarn_plan::program::{Plan, PlannedVertex};
+use tarn_plan::program::{IMPORTED_US, Plan, PlannedVertex};
 use tarn_plan::savepoint::{Backfilled, Input, Origin};
 use tarn_protocol::{Record, Vertex};
 
@@ -51,9 +51,9 @@ pub(super) async fn make_up(
         tables.any(|rest| rest.is_empty() || rest.starts_with('/'))
     };
     for (stage, kept) in job.plan.state.iter().filter(|(stage, _)| is_imported(stage)) {
-        // The files are to be all the history of its features.
         if let Some(histories_us) = job.plan.terms.histories_us.get(stage) {
-            plan.terms.histories_us.insert(stage.clone(), histories_us.clone());
+            let imported = histories_us.keys().map(|feature| (feature.clone(), IMPORTED_US));
+            plan.terms.histories_us.insert(stage.clone(), imported.collect());
         }
         if !plan.state.contains_key(stage) {
             // Its files are in this code's types, but all of a stopping point is of one version.
@@ -86,7 +86,7 @@ pub(super) async fn make_up(
     let keeps_log = match origin.filter(|_| instance.stores.kafka.is_none()) {
         Some(origin) if origin.instance != instance.id && origin.plan.name == job.plan.name => {
             let log = stores::local_client(&job.settings, job.store_identity(origin.instance))?;
-            persist("look at the job's input", || log.has_job()).await.map_err(Refusal)?
+            persist("look at the job's input", || log.has_job()).await.map_err(Refusal::from)?
         }
         _ => false,
     };
@@ -161,7 +161,7 @@ pub(super) async fn make_up(
             true => Some("it is in another folder than the job that the savepoint was taken of".to_owned()),
             false => persist("look at the job's input", || find_break(instance, stream, saved, is_vouched_for))
                 .await
-                .map_err(Refusal)?,
+                .map_err(Refusal::from)?,
         };
         if let Some(why) = doubt {
             bail!(

@@ -63,14 +63,14 @@ impl Lease {
     }
 
     async fn read(&self) -> Result<(u64, Option<u64>)> {
-        let stored = persist("reach the control store", || self.record.read()).await.map_err(Refusal)?;
+        let stored = persist("reach the control store", || self.record.read()).await.map_err(Refusal::from)?;
         Ok((stored.version, if stored.version == 0 { None } else { wire::decode(&stored.progress)? }))
     }
 
     /// Only the next read tells whether it took effect, since a retry of a swap that did is refused.
     async fn swap(&self, version: u64, holder: Option<u64>) -> Result<()> {
         let swap = || self.record.swap(version, None, wire::encode(&holder));
-        persist("reach the control store", swap).await.map(drop).map_err(|why| Refusal(why).into())
+        persist("reach the control store", swap).await.map(drop).map_err(|why| Refusal::from(why).into())
     }
 }
 

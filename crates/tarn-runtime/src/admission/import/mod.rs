@@ -199,10 +199,10 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         epoch,
     } = draft;
     former.starts = starts::fix(job, &instance, record, &afresh, origin.as_ref(), Some(rows)).await?;
-    persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal)?;
+    persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal::from)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
     let saved_models = origin.as_ref().map_or(&[][..], |origin| &origin.models);
-    news.extend(persist("store the job's models", || models::take_on(job, saved_models)).await.map_err(Refusal)?);
+    news.extend(persist("store the job's models", || models::take_on(job, saved_models)).await.map_err(Refusal::from)?);
 
     let first_format = match record.progress.started {
         true => record.assignment.first_format,
@@ -225,7 +225,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     let encoded = stored_record::encode_assignment(&assignment);
     let swap = || job.control.swap(record.version, Some(encoded.clone()), wire::encode(&progress));
     ensure!(
-        persist("store the job's record", swap).await.map_err(Refusal)?,
+        persist("store the job's record", swap).await.map_err(Refusal::from)?,
         "the job's record has changed meanwhile, so some process of it still runs; end them all, and try again"
     );
     news.insert(0, format!("the job starts from {}", sources(job)));
@@ -290,7 +290,7 @@ fn ids_of_parts(job: &Job, origin: Option<&Origin>) -> impl Iterator<Item = u64>
 async fn is_done(job: &Job, record: &Record) -> Result<bool, Refusal> {
     let noted = || noted_by_earlier_release(job, record);
     Ok(record.assignment.provenance.imports.contains(&import_id(job))
-        || persist("reach the control store", noted).await.map_err(Refusal)?.contains(&import_id(job)))
+        || persist("reach the control store", noted).await.map_err(Refusal::from)?.contains(&import_id(job)))
 }
 
 /// The ids of the import that the settings name and of its files, if the job made it in stored format 23 or earlier. Those
@@ -312,7 +312,7 @@ async fn choose_instance(job: &Job) -> Result<u64> {
 /// Stores `number` unless the subrecord has one, and gives the one that it has then.
 async fn write_once(store: &dyn ControlStore, number: u64) -> Result<u64> {
     let write = || async { store.swap(0, None, wire::encode(&number)).await.and(store.read().await) };
-    Ok(wire::decode(&persist("reach the control store", write).await.map_err(Refusal)?.progress)?)
+    Ok(wire::decode(&persist("reach the control store", write).await.map_err(Refusal::from)?.progress)?)
 }
 
 async fn read_record(job: &Job) -> Result<Record> {

@@ -50,7 +50,7 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
         return Ok(Takeover::None);
     };
     // The setting may have been left in a deployment that has since lost its control store.
-    let rival = record_recovery::vet(job, record).await.err().unwrap_or(Refusal(rival));
+    let rival = record_recovery::vet(job, record).await.err().unwrap_or(Refusal::from(rival));
     let Some(origin) = origin.filter(|origin| origin.plan.name == job.plan.name) else { bail!(rival) };
     // A run keeps the same claim through all its generations.
     let original = job.instance(origin.instance, Epoch::default())?;
@@ -80,7 +80,7 @@ pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Re
     let streams = if is_moving && stores.kafka.is_none() { &[][..] } else { &job.plan.outputs };
     for stream in streams {
         let look = || crate::continuity::ends::is_lacking(&origin.output_ends, &stores, stream);
-        if persist("look at the job's outputs", look).await.map_err(Refusal)? {
+        if persist("look at the job's outputs", look).await.map_err(Refusal::from)? {
             return Ok(Some(format!("output {stream:?} has lost messages")));
         }
     }
@@ -92,7 +92,7 @@ pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Re
         let is_short = |found: Position| {
             found.frontier <= origin.checkpoint && (found.frontier.epoch < *since || found.count < *count)
         };
-        if persist("look at the job's tables", look).await.map_err(Refusal)?.is_some_and(is_short) {
+        if persist("look at the job's tables", look).await.map_err(Refusal::from)?.is_some_and(is_short) {
             return Ok(Some(format!("table {table} has lost rows")));
         }
     }
@@ -121,7 +121,7 @@ pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh
         let mut own = BTreeMap::new();
         for task in former.topology().tasks_of(VertexId(vertex)) {
             let read = || async { sound_part(&instance, task, record.progress.checkpoint).await.map_err(sort) };
-            if let Some(part) = persist("read the last checkpoint", read).await.map_err(Refusal)? {
+            if let Some(part) = persist("read the last checkpoint", read).await.map_err(Refusal::from)? {
                 own.extend(offsets_in(&part)?);
             }
         }
@@ -130,7 +130,7 @@ pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh
             // Files have no offsets, so it may have counted whatever the stream had then.
             let end = saved.backfill_began_ms.map_or(StartingOffsets::Latest, StartingOffsets::Timestamp);
             let look = || instance.stores.input.starting_offsets(stream, &end);
-            let ends = persist("look at the job's input", look).await.map_err(Refusal)?;
+            let ends = persist("look at the job's input", look).await.map_err(Refusal::from)?;
             ("the backfill may have counted".into(), Vec::from_iter((0..).zip(ends.into_iter().flatten())))
         } else {
             let offsets = saved.partitions.iter().map(|(partition, at)| (*partition, at.offset));
@@ -157,7 +157,7 @@ async fn wrote_all(job: &Job, record: &Record, origin: &Origin) -> Result<bool> 
     let stores = job.stores(record.assignment.instance, Epoch::default())?;
     for stream in &job.plan.outputs {
         let look = || crate::continuity::ends::has_topic(&origin.output_ends, &stores, stream);
-        if !persist("look at the job's outputs", look).await.map_err(Refusal)? {
+        if !persist("look at the job's outputs", look).await.map_err(Refusal::from)? {
             return Ok(false);
         }
     }
@@ -191,12 +191,14 @@ impl Takeover {
         }
         let Takeover::Retiring(original, _) = self else { return Ok(()) };
         if let Some(kafka) = &original.stores.kafka {
-            persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal)?;
+            persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal::from)?;
         } else {
             let log = stores::local_client(&job.settings, job.store_identity(original.id))?;
-            persist("retire the job's earlier run", || log.retire()).await.map_err(Refusal)?;
+            persist("retire the job's earlier run", || log.retire()).await.map_err(Refusal::from)?;
         }
-        persist("retire the job's earlier run", || stores::tables::retire(job, original.id)).await.map_err(Refusal)?;
+        persist("retire the job's earlier run", || stores::tables::retire(job, original.id))
+            .await
+            .map_err(Refusal::from)?;
         for _ in 0..RETIREMENT_SILENCES {
             if instance.stores.output.vet_new().await.is_ok() {
                 break;
@@ -211,10 +213,10 @@ impl Takeover {
         let checkpoints = job.checkpoints(instance)?;
         let look = || async { checkpoints.has_markers().await.map_err(|error| Error::Unavailable(error.to_string())) };
         if matches!(self, Takeover::Retiring(..))
-            || persist("look for earlier checkpoints", look).await.map_err(Refusal)?
+            || persist("look for earlier checkpoints", look).await.map_err(Refusal::from)?
         {
             let (disks, left) = (Disks::new(&*job.control), Disk::of_earlier_run(&job.plan.name, instance));
-            persist("reach the control store", || disks.add(&left)).await.map_err(Refusal)?;
+            persist("reach the control store", || disks.add(&left)).await.map_err(Refusal::from)?;
         }
         Ok(())
     }

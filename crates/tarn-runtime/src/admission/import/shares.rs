@@ -49,26 +49,26 @@ impl Attempt {
 
 impl Receipt {
     async fn read(&self) -> Result<Vec<Rows>> {
-        let stored = persist("reach the control store", || self.0.read()).await.map_err(Refusal)?;
+        let stored = persist("reach the control store", || self.0.read()).await.map_err(Refusal::from)?;
         Ok(if stored.version == 0 { Vec::new() } else { wire::decode(&stored.progress)? })
     }
 
     async fn write(&self, rows: &[Rows]) -> Result<()> {
         let swap = || async { self.0.swap(self.0.read().await?.version, None, wire::encode(&rows)).await };
-        while !persist("reach the control store", swap).await.map_err(Refusal)? {}
+        while !persist("reach the control store", swap).await.map_err(Refusal::from)? {}
         Ok(())
     }
 
     /// Gives the version that it has afterwards.
     async fn withdraw(&self) -> Result<u64> {
         self.write(&[]).await?;
-        Ok(persist("reach the control store", || self.0.read()).await.map_err(Refusal)?.version)
+        Ok(persist("reach the control store", || self.0.read()).await.map_err(Refusal::from)?.version)
     }
 
     async fn sign(&self, withdrawn_version: u64, rows: &[Rows]) -> Result<()> {
         let swap = || self.0.swap(withdrawn_version, None, wire::encode(&rows));
         // A retry of a swap that took effect is refused.
-        persist("reach the control store", swap).await.map_err(Refusal)?;
+        persist("reach the control store", swap).await.map_err(Refusal::from)?;
         ensure!(
             self.read().await? == rows,
             "this share was begun again, or refused, while it ran; run it once more, alone"

@@ -71,7 +71,7 @@ pub(super) async fn fix(
             let (origin, rows) = (origin_of(instance, source, origin).await?, latest_of.as_ref().and(rows));
             Ok(FixedStart { origin, offsets, latest_of: latest_of.clone(), rows })
         };
-        let present = persist("find where an input starts", look_up).await.map_err(Refusal)?;
+        let present = persist("find where an input starts", look_up).await.map_err(Refusal::from)?;
         let wants_previous = latest_of.is_some() && job.settings.start.start_of(stream) == Some(&StartAt::Previous);
         // The mended code may call the source by another name.
         let mut candidates = earlier.get(stage).into_iter().chain(earlier.values());

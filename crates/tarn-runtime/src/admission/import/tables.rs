@@ -11,9 +11,10 @@ use crate::settings::StartAt;
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_connectors::retry::persist;
-use tarn_connectors::{Compaction, Input, StartingOffsets, may_lack_deletions};
+use tarn_connectors::{Compaction, Input, StartingOffsets};
 use tarn_plan::program::{Plan, VERSIONS};
 use tarn_plan::savepoint::Origin;
+use tarn_protocol::Halt;
 
 /// Takes those tables out of the `former` job's state, and gives what to tell the operator.
 pub(super) async fn drop_backfilled(
@@ -32,7 +33,7 @@ pub(super) async fn drop_backfilled(
             sources.iter().map(|source| read_whole(job, source).filter(|_| !former.state.contains_key(source)));
         let Some(streams) = streams.collect::<Option<Vec<_>>>().filter(|_| !is_imported) else { continue };
         let look = || hold_a_table(&*instance.stores.input, &streams);
-        if former.state.contains_key(&stage) && persist("look at the job's input", look).await.map_err(Refusal)? {
+        if former.state.contains_key(&stage) && persist("look at the job's input", look).await.map_err(Refusal::from)? {
             if former.state.remove(&stage).is_some_and(|kept| kept == VERSIONS) {
                 return Err(Refusal(format!(
                     "stage {stage:?} has a backfill's rows of a table whose topic {stream:?} is compacted, and so may have \
@@ -80,12 +81,12 @@ pub(super) async fn refuse_stale(
                     let is_stale =
                         age > input.tombstone_retention(stream).await? && hold_a_table(input, &[stream]).await?;
                     let why = "the savepoint is older than that topic's delete.retention.ms";
-                    Ok(is_stale.then(|| format!("{}: {why}", may_lack_deletions(stream))))
+                    Ok(is_stale.then(|| Halt::missed_deletions(stream, why).message))
                 }
                 _ => Ok(None),
             }
         };
-        if let Some(why) = persist("look at the job's input", look).await.map_err(Refusal)? {
+        if let Some(why) = persist("look at the job's input", look).await.map_err(Refusal::from)? {
             let advice = deletions::advice(job, &origin.plan, [stage].into_iter().chain(tables));
             return Err(Refusal(format!("{why}. Nothing has been changed. {advice}")));
         }

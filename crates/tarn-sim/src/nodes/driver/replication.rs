@@ -5,7 +5,7 @@ use crate::nodes::node_of;
 use crate::world::{Call, Cargo};
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
-use tarn_protocol::{Role, Tick, WorkerId};
+use tarn_protocol::{Halt, Role, Tick, WorkerId};
 
 impl Replication for SimDriver<'_> {
     fn retire(&mut self, role: Role) {
@@ -24,7 +24,7 @@ impl Replication for SimDriver<'_> {
         self.begin(standby, Replica { rows, files, thin, ..Replica::default() });
     }
 
-    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
+    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, Halt> {
         let mut changed = self.stages(primary).cut(wanted);
         if let Some(event_time) = &self.replica(primary).event_time {
             changed.meta = event_time.add_to_meta(&changed.meta);

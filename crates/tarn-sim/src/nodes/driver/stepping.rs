@@ -8,7 +8,7 @@ use crate::operator::FIX;
 use crate::{FailureKind, job};
 use bytes::Bytes;
 use tarn_protocol::worker::{Offer, StepResult, Stepping};
-use tarn_protocol::{Record, Reliance, Role, TaskId, Tick, Watermark};
+use tarn_protocol::{Halt, Record, Reliance, Role, TaskId, Tick, Watermark};
 
 impl Stepping for SimDriver<'_> {
     fn start(&mut self, primary: Role, meta: Bytes) {
@@ -80,7 +80,7 @@ impl Stepping for SimDriver<'_> {
         calls.release(settled).iter().for_each(|trail| self.world.make_call(trail));
     }
 
-    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
+    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, Halt> {
         self.has_stepped = true;
         let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
         // Other code makes other output of the same decisions.
@@ -123,7 +123,7 @@ impl Stepping for SimDriver<'_> {
         format!("task {} replayed differently", primary.task)
     }
 
-    fn check_state(&mut self, _: Role, _: &[u8], _: &[u8]) -> Result<(), String> {
+    fn check_state(&mut self, _: Role, _: &[u8], _: &[u8]) -> Result<(), Halt> {
         Ok(())
     }
 }

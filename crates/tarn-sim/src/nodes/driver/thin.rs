@@ -54,7 +54,8 @@ impl SimDriver<'_> {
             let placement =
                 stores.record.assignment.tasks.get(role.task.index()).filter(|_| !stores.record.progress.has_ended());
             let seat = placement.and_then(|placement| placement.seat(me));
-            placement.is_some() && stores.record.assignment.is_primary(*role)
+            // A standby that was seated in the epoch of a handover has the same role as the new primary.
+            placement.is_some_and(|placement| placement.primary == me) && stores.record.assignment.is_primary(*role)
                 || seat.is_some_and(|it| it.since == role.since)
         };
         let mut uses =

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tarn_plan::program::{BROADCAST, Legacy, Plan, Stages, StepInput, StepOutput};
 use tarn_plan::task_meta::TaskMeta;
-use tarn_protocol::{Repairs, Role, TaskId, Topology, frames_between, meta_of_part};
+use tarn_protocol::{Halt, Repairs, Role, TaskId, Topology, frames_between, meta_of_part};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
@@ -40,7 +40,7 @@ pub(crate) async fn state_of_lost(
     primary: Role,
     id: SnapshotId,
     repairs: &Repairs,
-) -> Result<(State, Bytes), String> {
+) -> Result<(State, Bytes), Halt> {
     let mut state = State::new(&process.pool, &process.local.folder);
     let Some(task) = sound_sibling(&process.job.plan, id.task, repairs) else { return Ok((state, Bytes::new())) };
     let transfer = process.pending_metrics.lock().begin(id.task, Work::Restore);
@@ -93,7 +93,7 @@ fn pending_changes(
     topology: &Topology,
     producer: (TaskId, &[u8]),
     consumer: (TaskId, Option<&[u8]>),
-) -> Result<Vec<Bytes>, String> {
+) -> Result<Vec<Bytes>, Halt> {
     let mut parts = Parts::new(consumer.1.map(meta_in).transpose()?.unwrap_or_default().begun);
     let (from, mut changes) = (topology.locate(producer.0).0, Vec::new());
     for frame in frames_between(topology, producer, consumer)? {

@@ -41,11 +41,16 @@ pub struct Debezium {
 pub trait DebeziumRows: Send + Sync + 'static {
     type Key: Data;
     type Value: Data;
+    /// What the stages that join the table are keyed by, and so what `tarn erase` is given.
+    type JoinKey: Data;
 
     /// `row` has the columns of the primary key.
     fn key(&self, row: Row<'_>) -> Result<Self::Key, Error>;
 
     fn value(&self, row: Row<'_>) -> Result<Self::Value, Error>;
+
+    /// The key of the row that those stages keep under `joined`, if a row could have it.
+    fn key_of_joined(&self, joined: Self::JoinKey) -> Option<Self::Key>;
 }
 
 struct WithSerde<K, V>(PhantomData<fn() -> (K, V)>);
@@ -53,6 +58,7 @@ struct WithSerde<K, V>(PhantomData<fn() -> (K, V)>);
 impl<K: Data, V: Data> DebeziumRows for WithSerde<K, V> {
     type Key = K;
     type Value = V;
+    type JoinKey = K;
 
     fn key(&self, row: Row<'_>) -> Result<K, Error> {
         row.as_key(|row| row.parse())
@@ -60,6 +66,10 @@ impl<K: Data, V: Data> DebeziumRows for WithSerde<K, V> {
 
     fn value(&self, row: Row<'_>) -> Result<V, Error> {
         row.parse()
+    }
+
+    fn key_of_joined(&self, joined: K) -> Option<K> {
+        Some(joined)
     }
 }
 

@@ -4,12 +4,15 @@
 
 use super::DebeziumRows;
 use super::event::{Action, Event, Position, UNCHANGED, stop};
-use crate::collections::MapState;
-use crate::encoding::{Data, encode_key};
+use crate::collections::catalog::Layout;
+use crate::collections::{Map, MapState};
+use crate::encoding::{Data, decode_key, encode_element_key, encode_key};
 use crate::format::Row;
 use crate::format::row::{Cell, Conventions, Field};
 use crate::operators::shuffle::Route;
 use crate::plan::flow::Feed;
+use crate::step::fault::Fault;
+use crate::task::editing::{Editor, Entries, address};
 use crate::{Change, Error, StateContext, Stream};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -63,12 +66,12 @@ pub(super) fn follow<R: DebeziumRows>(
     rows: Arc<R>,
     is_timed: bool,
 ) -> Stream<Change<R::Key, R::Value>> {
+    let editor = editor_of(rows.clone());
     let (table, stage) = (Table { stream: stream.to_owned(), rows, is_timed }, format!("{name}-rows"));
     events.graph.borrow_mut().succession.discard_together(name, &stage);
     let changes = events
         .flat_map(&format!("{name}-shard"), |event, _| shards_of(&event).map(move |shard| (shard, event.clone())))
-        // A bare number would be erased with the job's own key of that number, by `tarn erase --all-stages`.
-        .key_by(|(shard, _)| format!("tarn-shard-{shard}"))
+        .key_by(|(shard, _)| name_of(*shard))
         .try_process(&stage, move |(_, event), shard, cx| table.apply(event, shard, cx))
         .try_map(&format!("{name}-check"), |outcome, _| match outcome {
             Outcome::Change(change) => Ok(change),
@@ -78,17 +81,38 @@ pub(super) fn follow<R: DebeziumRows>(
             )
             .into()),
         });
+    changes.graph.borrow_mut().editors.insert(stage, editor);
     // A shard is no key of the job's, and must not become that of a sink's messages.
     let feeds = changes.flow.feeds().into_iter().map(|feed| Feed { route: Route::Forward, ..feed });
     Stream::new(&changes.graph, feeds.collect())
 }
 
+/// An erasure names a row's key, and never a shard's.
+fn editor_of<R: DebeziumRows>(rows: Arc<R>) -> Editor {
+    let locate = move |joined: &[u8]| {
+        let Some(key) = rows.key_of_joined(decode_key(joined)?) else { return Ok(None) };
+        let (mut owner, mut id) = (Vec::new(), Vec::new());
+        encode_key(&name_of(shard_of(&key)?), &mut owner)?;
+        encode_element_key(&key, &mut id)?;
+        Ok(Some(address(&owner, &id)))
+    };
+    let labels = MAP_NAMES.map(|name| [<Map<(), ()>>::KIND, name].concat()).into();
+    Editor::of_entries::<R::JoinKey>(Entries { labels, locate: Box::new(locate) })
+}
+
+fn name_of(shard: u64) -> String {
+    format!("tarn-shard-{shard}")
+}
+
+fn shard_of<K: Data>(key: &K) -> Result<u64, Fault> {
+    let mut bytes = Vec::new();
+    encode_key(key, &mut bytes).map(|()| xxh3_64(&bytes) % SHARD_COUNT)
+}
+
 fn shards_of<K: Data>(event: &Event<K>) -> std::ops::Range<u64> {
     match &event.action {
         Action::Write(key, _) | Action::Delete(key) | Action::Tombstone(key) | Action::Unreadable(key, _) => {
-            let mut bytes = Vec::new();
-            encode_key(key, &mut bytes).unwrap_or_else(|fault| fault.escape());
-            let shard = xxh3_64(&bytes) % SHARD_COUNT;
+            let shard = shard_of(key).unwrap_or_else(|fault| fault.escape());
             shard..shard + 1
         }
         Action::Truncate => 0..SHARD_COUNT,

@@ -3,8 +3,10 @@
 //! The leader turns a request into an [`Action`] for each stage (`prepare.rs`), which is where anything may be refused. The
 //! stage's operator then carries it out through an [`Editing`], and that depends only on the state, as any step does.
 
+mod entries;
 mod prepare;
 
+pub(crate) use entries::{Entries, address};
 pub(crate) use prepare::{Editor, Parser, Part};
 
 use crate::collections::allowance::Allowance;
@@ -26,6 +28,8 @@ enum Action {
     /// With the labels of the collections that the job declares. A task knows only those that it has opened.
     Erase(BTreeSet<String>),
     Set(Setting),
+    /// With the labels of the maps that have the keys as [`Entries`].
+    EraseEntries(BTreeSet<String>),
 }
 
 /// Something that a key is to have. Values are encoded as the stage stores them.
@@ -94,6 +98,10 @@ pub(crate) fn make(
             keys.iter().try_for_each(|key| operator.set(&mut it, key, &setting))?;
             vec![it.has_changed; keys.len()]
         }
+        Action::EraseEntries(labels) => {
+            it.visit_entries(&labels, |chain, id| chain.remove(id))?;
+            keys.iter().map(|key| it.found.contains(key)).collect()
+        }
     };
     it.state.end_step();
     Ok(found)
@@ -106,12 +114,16 @@ pub(crate) fn find(
     state: &mut State,
     keep_alive: &dyn Fn(),
 ) -> Result<Vec<bool>> {
-    let Action::Erase(collections) = postcard::from_bytes(&change.action)? else {
-        unreachable!("the leader asks this only before an erasure")
-    };
-    let mut it = Editing { collections, ..Editing::new((change, all_slots), 0, state, keep_alive) };
-    change.keys.iter().try_for_each(|key| it.find_value(key, key))?;
-    operator.find(&mut it)?;
+    let mut it = Editing::new((change, all_slots), 0, state, keep_alive);
+    match postcard::from_bytes(&change.action)? {
+        Action::Erase(collections) => {
+            it.collections = collections;
+            change.keys.iter().try_for_each(|key| it.find_value(key, key))?;
+            operator.find(&mut it)?;
+        }
+        Action::EraseEntries(labels) => it.visit_entries(&labels, |_, _| Ok(()))?,
+        Action::Set(_) => unreachable!("the leader asks this only before an erasure"),
+    }
     it.state.end_step();
     Ok(change.keys.iter().map(|key| it.found.contains(key)).collect())
 }

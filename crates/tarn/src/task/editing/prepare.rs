@@ -1,6 +1,6 @@
 //! Checking an operator's request against the job's types, before any task hears of it.
 
-use super::{Action, NewTimers, Setting};
+use super::{Action, Entries, NewTimers, Setting, entries};
 use crate::encoding::{Data, decode, encode, encode_checked, encode_key};
 use crate::interpreter::{Interpreter, Place};
 use crate::plan::graph::Graph;
@@ -36,6 +36,7 @@ pub(crate) struct Editor {
     /// Encodes the key that an interpreter has read.
     adopt_key: fn(&[u8]) -> Result<Vec<u8>>,
     pub parts: BTreeMap<Part, Parse>,
+    entries: Option<Entries>,
 }
 
 /// Reads the value of one request.
@@ -51,7 +52,12 @@ impl Editor {
             let mut bytes = Vec::new();
             encode_key(&adopt::<K>(raw)?, &mut bytes).map(|()| bytes)
         };
-        Editor { keys: KeyReader::of::<K>(), adopt_key, parts: BTreeMap::new() }
+        Editor { keys: KeyReader::of::<K>(), adopt_key, parts: BTreeMap::new(), entries: None }
+    }
+
+    /// For a stage that keeps each `K` as an entry, which can only be erased.
+    pub fn of_entries<K: Data>(entries: Entries) -> Editor {
+        Editor { entries: Some(entries), ..Editor::new::<K>() }
     }
 
     pub fn allow(
@@ -214,6 +220,12 @@ impl Graph {
         }
         let declared = self.declared_collections();
         let prepare = |(stage, given): (&String, _)| {
+            if let Some(Entries { labels, .. }) = &self.editors[stage].entries {
+                return Prepared {
+                    owner_of: |address| entries::split(address).0,
+                    ..self.prepared(stage, given, &Action::EraseEntries(labels.clone()))
+                };
+            }
             let in_plan = self.succession.shapes.get(stage).into_iter().flat_map(BTreeMap::keys);
             let labels = in_plan.filter_map(|what| label_of_collection(what)).chain(declared.clone()).collect();
             self.prepared(stage, given, &Action::Erase(labels))
@@ -230,11 +242,12 @@ impl Graph {
     fn prepared(&self, stage: &str, given: Vec<(usize, Vec<Reading>)>, action: &Action) -> Prepared {
         let keys = given.iter().flat_map(|(_, readings)| readings).map(|it| it.key.clone()).collect();
         let vertex = self.vertices.iter().position(|vertex| vertex.stages().any(|name| name == stage));
-        let is_erasure = matches!(action, Action::Erase(_));
+        let is_erasure = !matches!(action, Action::Set(_));
         let action = postcard::to_stdvec(action).expect("it holds only bytes and numbers");
         Prepared {
             vertex: VertexId(vertex.expect("each stage has a vertex")),
             is_broadcast: self.replicas.contains_key(stage),
+            owner_of: |key| key,
             change: Change { stage: stage.to_owned(), keys, action, is_erasure },
             is_queryable: self.views.contains_key(stage),
             given,
@@ -255,14 +268,21 @@ impl Graph {
     }
 
     fn read_key(&self, stage: &str, given: GivenKey<'_>) -> Result<Vec<Reading>, EditError> {
-        let &Editor { keys, adopt_key, .. } = self.find_editor(stage)?;
+        let &Editor { keys, adopt_key, ref entries, .. } = self.find_editor(stage)?;
         let adopt = |it: Reading| Ok(Reading { key: blame(stage, || adopt_key(&it.key)).map_err(reason_of)?, ..it });
         let readings = match self.interpreter.as_deref() {
             _ if self.remembers_requests(stage) => KeyReader::of_ids().read(None, stage, given),
             None => keys.read(None, stage, given),
             interpreter => keys.read(interpreter, stage, given).and_then(|all| all.into_iter().map(adopt).collect()),
         };
-        readings.map_err(EditError::Invalid)
+        let readings = readings.map_err(EditError::Invalid)?;
+        let Some(Entries { locate, .. }) = entries else { return Ok(readings) };
+        let located = |it: Reading| Some(Reading { key: blame(stage, || locate(&it.key)).ok()??, ..it });
+        let addresses = Vec::from_iter(readings.into_iter().filter_map(located));
+        match addresses.is_empty() {
+            true => Err(EditError::Invalid(format!("{} is no key of the table in stage {stage:?}", given.key))),
+            false => Ok(addresses),
+        }
     }
 
     /// Whether it is one of the two stages in which an endpoint keeps its ids and answers.
