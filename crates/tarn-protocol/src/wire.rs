@@ -5,11 +5,11 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// Raised by a release that changes what processes send each other. Processes that differ in it take no part in each other's
 /// work, but one can replace the other in an upgrade, and saved jobs are not affected.
-pub const LINK_VERSION: u32 = 27;
+pub const LINK_VERSION: u32 = 28;
 
 /// Raised by a release that changes any bytes that outlive a process: in the control store, a checkpoint, the ledger or an
 /// output store. Each rise needs a step in the runtime's `migration`, and fixtures that the new format has saved.
-pub const STORED_FORMAT: u32 = 28;
+pub const STORED_FORMAT: u32 = 29;
 
 /// A packet's header: the length of its contents, then their CRC-32C.
 pub const HEADER_BYTES: usize = 8;
