@@ -38,3 +38,5 @@ That leaves a primary that dies after a checkpoint has completed, and before its
 It is done only if those files would take over two seconds to copy. It waits until the record shows that no later checkpoint of its predecessor can complete, since that one would let the objects be pruned.
 If the store does not answer within ten seconds, it keeps to its own files as before. An erasure ends a graft, and waits for its download.
 What changed since the last complete checkpoint is in no store, and a new standby must copy that in any case.
+
+**Undone.** The graft lost state in two ways, [state-504](bugs/state-504-a-graft-threw-sound-rows-away.md) and [state-505](bugs/state-505-a-graft-applied-patches-twice.md), and was deleted. Such a primary now keeps to its own files.

@@ -74,7 +74,7 @@ pub use slots::retain_slots;
 pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Snapshot, SnapshotId};
 pub use spool::Spool;
 pub use state::{Mark, Peek, SMALL_BYTES_MAX, Spot, State, Stats, same_words};
-pub use store::{Graft, Purge, with_keep_alive};
+pub use store::{Purge, with_keep_alive};
 pub use tarn_protocol::background::Chore;
 pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, RemoteRange, Reply, Segment, Share, Shelf, Sieve, View};
 pub use threads::IDLE_THREAD_TIME_MAX;

@@ -155,9 +155,6 @@ impl EventLoop {
                     replica.follow(mark, snapshot);
                 }
             }
-            Note::Grafted(primary, graft, base) => {
-                driver.replicas.get_mut(&primary).into_iter().for_each(|it| it.end_graft(graft.clone(), base.clone()));
-            }
             Note::LedgerScanned(role, pages) => {
                 if let Some(replica) = driver.replicas.get_mut(&role) {
                     replica.ledger_pages = Some(pages.into());
@@ -244,7 +241,7 @@ impl EventLoop {
         let progress = &worker.record().progress;
         driver.awaits_checkpoint = progress.is_stopping() || progress.phase.awaits_checkpoint();
         driver.is_verifying_stop = progress.is_verifying_stop();
-        let checkpointed = crate::restore::graft::Checkpointed::of(worker.record());
+        let checkpointed = crate::restore::Checkpointed::of(worker.record());
         driver.checkpoint = checkpointed.complete;
         process.checkpointed.send_if_modified(|known| std::mem::replace(known, checkpointed) != checkpointed);
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;

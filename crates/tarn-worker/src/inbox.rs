@@ -29,8 +29,6 @@ pub(crate) enum Note {
     Loaded(Role, Box<State>),
     /// A standby has its primary's files of the cut that it marked.
     Followed(Role, tarn_state::Mark, tarn_state::Snapshot),
-    /// A primary has the files of the checkpoint that it had not followed as a standby.
-    Grafted(Role, tarn_state::Graft, tarn_state::Snapshot),
     /// A rollback has read a primary's ledger.
     LedgerScanned(Role, Box<LedgerPages>),
     /// A query wants to read a task's state.

@@ -78,7 +78,7 @@ pub(crate) struct Process {
     input_hold: Mutex<Option<(tarn_runtime::net::InputHold, std::time::Instant)>>,
     /// The version of the job's record in the last beat.
     record_version: std::sync::atomic::AtomicU64,
-    checkpointed: tokio::sync::watch::Sender<restore::graft::Checkpointed>,
+    checkpointed: tokio::sync::watch::Sender<restore::Checkpointed>,
     activity: health::watchdog::Activity,
     death_notes: DeathNotes,
     doubts: health::store_probe::Doubts,

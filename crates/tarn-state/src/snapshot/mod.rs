@@ -20,14 +20,12 @@ pub struct Snapshot {
     pub(crate) place: Place,
     /// Its primary's list, if that has the same rows in other files.
     twin: Option<Fingerprint>,
-    /// The runs of its state's [graft](crate::State::graft), if that has one.
-    pub(crate) graft: Option<View>,
 }
 
 impl Snapshot {
     /// Holds the files of `view`, but none of its memory.
     pub fn new(view: &View) -> Snapshot {
-        Snapshot { view: view.unloaded(), place: Place::default(), twin: None, graft: None }
+        Snapshot { view: view.unloaded(), place: Place::default(), twin: None }
     }
 
     /// The snapshot that `list` describes. Its files need not be in `folder` yet. Blocks.
@@ -42,14 +40,6 @@ impl Snapshot {
         store.switch(self.view)?;
         store.fold_all()?;
         Ok(Snapshot::new(&store.view()))
-    }
-
-    /// The same rows in the files of `base` and the runs since, if it was taken during a [graft](crate::State::graft) on that.
-    pub fn on_top_of(mut self, base: Option<&Snapshot>) -> Snapshot {
-        match self.graft.take().zip(base) {
-            Some((runs, base)) => Snapshot { view: base.view.with_runs_of(&runs), ..self },
-            None => self,
-        }
     }
 
     /// Its rows and its files.

@@ -9,7 +9,7 @@ use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, copy_bytes};
 use crate::changes::{PREFETCHED_WHOLE_BYTES_MAX, records_of};
 use crate::error::{Error, Result};
 use crate::snapshot::Snapshot;
-use crate::store::{Graft, Job, Written};
+use crate::store::{Job, Written};
 use crate::sweep::Kind;
 use tarn_segments::Record;
 
@@ -59,20 +59,6 @@ impl State {
         if !self.sweeps.has_taken(mark.generation) {
             self.sweeps.submit(&self.store, Job::Follow(mark, snapshot));
         }
-    }
-
-    /// For a standby that is being promoted, and has not followed `mark`. While the result is held, its snapshots can be
-    /// [put on top of](Snapshot::on_top_of) the primary's of that mark. `None` if it has followed, or its rows fit in memory.
-    pub fn graft(&mut self, mark: Mark) -> Option<Graft> {
-        let is_possible = self.sweeps.is_spilled && self.has_all_files() && !self.sweeps.has_taken(mark.generation);
-        let graft = is_possible.then(Graft::default)?;
-        self.sweeps.submit(&self.store, Job::BeginGraft(mark, graft.clone()));
-        Some(graft)
-    }
-
-    /// Starts switching to the files of `base`, which is the snapshot of the graft's mark. Its rows stay as they are.
-    pub fn end_graft(&mut self, graft: Graft, base: Snapshot) {
-        self.sweeps.submit(&self.store, Job::EndGraft(graft, base));
     }
 
     /// Drops the changes that the store has by now, and bounds the rest.

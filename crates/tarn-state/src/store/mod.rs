@@ -1,13 +1,11 @@
 //! A state's files, which [`tarn_segments`] keeps. They are written in the background, one job at a time and in order.
 
 mod contact;
-mod graft;
 mod merging;
 mod purges;
 mod reading;
 mod trail;
 
-pub use graft::Graft;
 pub use purges::Purge;
 pub(crate) use reading::Reading;
 pub use reading::with_keep_alive;
@@ -47,10 +45,6 @@ pub(crate) enum Job {
     WritePiece(u64, Arc<Piece>),
     /// Switch to the primary's files as of a mark.
     Follow(Mark, Snapshot),
-    /// Keep the runs since a mark that it has not followed.
-    BeginGraft(Mark, Graft),
-    /// Switch to the files as of that mark, with those runs on top.
-    EndGraft(Graft, Snapshot),
     /// Make a snapshot of all that has been written.
     Snapshot(Promise, Chore),
     /// Fold until every file has been replaced.
@@ -111,7 +105,6 @@ struct Changing {
     merged_pieces: u64,
     is_merging: bool,
     purges: purges::Purges,
-    grafting: graft::Grafting,
 }
 
 #[derive(Default)]
@@ -317,7 +310,6 @@ impl Shared {
             Job::Snapshot(promise, chore) => {
                 let mut snapshot = Snapshot::new(&self.segments.view());
                 self.puts_off_merges.fetch_and(chore != Chore::Checkpoint, Relaxed);
-                snapshot.graft = changing.grafting.runs();
                 // A standby that went on from files which are being purged would keep them.
                 if !changing.purges.need_folds() {
                     let list = snapshot.list().fingerprint();
@@ -331,13 +323,11 @@ impl Shared {
                     self.trail.lock().clear();
                 }
                 self.segments.clear();
-                changing.grafting.end();
                 changing.purges.note_clear();
                 self.publish(|_| ())?;
             }
             Job::Purge(purge) => {
                 self.trail.lock().clear();
-                changing.grafting.end();
                 changing.purges.add(purge);
             }
             Job::Arrival => {}
@@ -353,12 +343,7 @@ impl Shared {
             Job::Write { batch, progress, has_news } => {
                 if !batch.is_empty() {
                     self.await_merges(&mut changing)?;
-                    if has_news {
-                        self.append_news(&batch)?
-                    } else {
-                        self.segments.append(&batch)?
-                    }
-                    changing.grafting.add_run(&self.segments.view(), None);
+                    if has_news { self.append_news(&batch)? } else { self.segments.append(&batch)? }
                 }
                 self.publish(|written| written.progress = progress)?;
             }
@@ -369,30 +354,15 @@ impl Shared {
                     self.await_merges(&mut changing)?;
                 }
                 self.append_news(&piece.records)?;
-                changing.grafting.add_run(&self.segments.view(), Some(number));
                 self.publish(|written| written.pieces = number + 1)?;
             }
             // Its changes since the mark are mixed with older ones, so it must wait for a later mark.
-            Job::Follow(mark, _) | Job::BeginGraft(mark, _)
-                if mark.pieces < changing.merged_pieces || mark <= before.followed => {}
-            Job::BeginGraft(mark, graft) => {
-                let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
-                changing.grafting = graft::Grafting::begin(&graft, mark, &self.segments.view(), own_runs);
-            }
-            Job::EndGraft(_graft, base) => {
-                if let Some(runs) = changing.grafting.end() {
-                    self.segments.switch(base.view().with_runs_of(&runs))?;
-                    // The runs since any earlier mark are no longer the newest.
-                    changing.merged_pieces = before.pieces;
-                    self.publish(|_| ())?;
-                }
-            }
+            Job::Follow(mark, _) if mark.pieces < changing.merged_pieces || mark <= before.followed => {}
             Job::Follow(mark, snapshot) => {
                 // Since the mark it has written nothing but pieces, each as one run.
                 let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
                 let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
                 self.segments.switch(view.clone())?;
-                changing.grafting.end();
                 self.trail.lock().restart(snapshot.list().fingerprint(), &view, own_runs);
                 changing.purges.restart();
                 self.publish(|written| (written.followed, written.pieces) = (mark, before.pieces.max(mark.pieces)))?;

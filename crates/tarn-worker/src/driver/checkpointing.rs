@@ -53,7 +53,7 @@ impl Checkpointing for WorkerDriver {
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, chore: Chore) {
         let snapshot = self.replica(primary).state.as_mut().expect("it has just been cut").snapshot_as(chore);
-        self.process.snapshots.keep(primary.task, cut, snapshot, self.replicas[&primary].grafting.as_ref());
+        self.process.snapshots.keep(primary.task, cut, snapshot);
     }
 
     fn release_snapshot(&mut self, primary: Role, cut: Tick) {

@@ -1,8 +1,7 @@
 //! Keeping a standby's state in step with its primary's, and passing a state from one role to the next.
 
 use super::{NOT_STARTED, WorkerDriver};
-use crate::replica::{Follow, Replica};
-use crate::restore::graft::Grafting;
+use crate::replica::Replica;
 use crate::restore::snapshot_copy::{self, Source};
 use crate::restore::thin_copy::ThinCopy;
 use bytes::Bytes;
@@ -20,12 +19,6 @@ impl WorkerDriver {
     fn thin_copy(&self, standby: Role, checkpoint: Tick) -> ThinCopy {
         let store = self.instance().checkpoints.of(standby.task).clone();
         ThinCopy::begin(&self.process, standby, self.snapshot_id(standby, checkpoint), store)
-    }
-
-    fn follow_when_applied(&mut self, standby: Role, checkpoint: Tick, follow: Follow) {
-        let complete = self.checkpoint;
-        self.replica(standby).marks.retain(|cut, _| *cut >= complete);
-        self.replica(standby).follow_when_applied(checkpoint, follow);
     }
 
     fn thin(&mut self, standby: Role) -> &ThinCopy {
@@ -52,11 +45,6 @@ impl Replication for WorkerDriver {
         let mut replica = self.replicas.remove(&standby).expect("a promotable standby has its state");
         replica.end_loan();
         replica.stop_following();
-        if let Some(graft) = replica.graft(self.checkpoint) {
-            let (id, store) =
-                (self.snapshot_id(primary, self.checkpoint), self.instance().checkpoints.of(primary.task).clone());
-            replica.grafting = Some(Grafting::begin(&self.process, primary, id, store, graft));
-        }
         self.replicas.insert(primary, replica);
     }
 
@@ -111,7 +99,7 @@ impl Replication for WorkerDriver {
         let follow = move |mark| {
             Some(BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark)))
         };
-        self.follow_when_applied(standby, checkpoint, Box::new(follow));
+        self.replica(standby).follow_when_applied(Box::new(follow));
     }
 
     fn mark_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
@@ -120,7 +108,7 @@ impl Replication for WorkerDriver {
             note(mark);
             None
         };
-        self.follow_when_applied(standby, checkpoint, Box::new(follow));
+        self.replica(standby).follow_when_applied(Box::new(follow));
     }
 
     fn follow_checkpoint(&mut self, standby: Role, checkpoint: Tick) {

@@ -3,7 +3,6 @@
 use super::Replica;
 use crate::Process;
 use crate::inbox::Note;
-use crate::restore::graft::Grafting;
 use crate::task::TaskRunner;
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -90,10 +89,9 @@ async fn leftovers(process: Arc<Process>, checkpoint: Tick) -> Result<Leftovers>
         replicas.values().filter_map(|replica| replica.state.as_ref()).for_each(State::clear_trail);
         let passive = replicas.iter().filter(|(_, replica)| !replica.startup.is_running());
         let standbys = passive.map(|(role, replica)| (role.task, replica.state.as_ref().map(State::files)));
-        let is_grafting = replicas.values().filter_map(|it| it.grafting.as_ref()).any(Grafting::is_under_way);
-        (!is_grafting).then(|| Vec::from_iter(standbys))
+        Vec::from_iter(standbys)
     });
-    let Some(standbys) = standbys.await? else { return Ok(None) };
+    let standbys = standbys.await?;
     let look = move || {
         let (copies, folder) = (process.local.keep_only_from(checkpoint), &process.local.folder);
         let all_follow = standbys.into_iter().all(|(task, files)| {

@@ -13,19 +13,17 @@ use super::health::disk_space::DiskSpace;
 use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::ledger::pages::LedgerPages;
-use crate::restore::graft::Grafting;
 use crate::restore::thin_copy::ThinCopy;
 use pending_changes::PendingChanges;
 use queries::Loan;
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_plan::program::BroadcastCache;
 use tarn_protocol::worker::Backpressure;
-use tarn_protocol::{Halt, Repairs, Role, Tick};
+use tarn_protocol::{Halt, Repairs, Role};
 use tarn_runtime::threads::{BackgroundTask, die};
-use tarn_state::{Graft, Mark, Scrub, Snapshot, State};
+use tarn_state::{Mark, Scrub, Snapshot, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -54,10 +52,6 @@ pub(crate) struct Replica {
     pub coming_checkpoint: Option<ComingCheckpoint>,
     /// What fetches the files of the last checkpoint that a standby has reached.
     pub following: Option<BackgroundTask>,
-    /// Where the last complete checkpoint and later ones lie among a standby's changes.
-    pub marks: BTreeMap<Tick, Mark>,
-    /// If it was promoted before it had followed that checkpoint.
-    pub grafting: Option<Grafting>,
     /// If it is, or has been, a thin standby.
     pub thin: Option<ThinCopy>,
     /// Dropped when the primary that a standby began with is replaced.
@@ -81,7 +75,6 @@ pub(crate) struct Replica {
 }
 
 pub(crate) struct ComingCheckpoint {
-    cut: Tick,
     /// How much is left to apply before it.
     after_bytes: u64,
     follow: Follow,
@@ -114,8 +107,6 @@ impl Replica {
             overdraft_bytes: 0,
             coming_checkpoint: None,
             following: None,
-            marks: BTreeMap::new(),
-            grafting: None,
             thin: None,
             first_primary: None,
             ledger_pages: None,
@@ -242,9 +233,8 @@ impl Replica {
     }
 
     /// The complete changes that it has now end at a checkpoint's cut. An earlier checkpoint that it has yet to reach is skipped.
-    pub fn follow_when_applied(&mut self, cut: Tick, follow: Follow) {
-        self.coming_checkpoint =
-            Some(ComingCheckpoint { cut, after_bytes: self.pending_changes.complete_bytes(), follow });
+    pub fn follow_when_applied(&mut self, follow: Follow) {
+        self.coming_checkpoint = Some(ComingCheckpoint { after_bytes: self.pending_changes.complete_bytes(), follow });
     }
 
     /// A fetch that is still under way is left to end. If each made way for the next, none might ever end.
@@ -252,23 +242,11 @@ impl Replica {
         if let Some(state) = &mut self.state
             && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
         {
-            let mark = *self.marks.entry(coming.cut).insert_entry(state.mark()).get();
+            let mark = state.mark();
             if self.following.as_ref().is_none_or(BackgroundTask::is_finished) {
                 self.following = (coming.follow)(mark);
             }
         }
-    }
-
-    /// For a standby that is being promoted. `None` if it has no use for the files of the last complete `checkpoint`.
-    pub fn graft(&mut self, checkpoint: Tick) -> Option<Graft> {
-        let mark = std::mem::take(&mut self.marks).remove(&checkpoint).filter(|_| self.thin.is_none())?;
-        self.state.as_mut()?.graft(mark)
-    }
-
-    pub fn end_graft(&mut self, graft: Graft, base: Snapshot) {
-        self.end_loan();
-        self.grafting = None;
-        self.state.as_mut().expect("it has been promoted").end_graft(graft, base);
     }
 
     /// Its primary has been replaced.

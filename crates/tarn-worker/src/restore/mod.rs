@@ -1,7 +1,6 @@
 //! Giving a replica its state: from a checkpoint, from this disk, from its primary, or from the tasks of a stopped job.
 
 mod exchange;
-pub(crate) mod graft;
 mod heirs;
 pub(crate) mod lazy_copy;
 pub(crate) mod loading;
@@ -11,3 +10,18 @@ pub(crate) mod rescale;
 pub(crate) mod salvage;
 pub(crate) mod snapshot_copy;
 pub(crate) mod thin_copy;
+
+use tarn_protocol::{Epoch, Record, Tick};
+
+/// Which checkpoint a record has.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Checkpointed {
+    pub reshaped: Epoch,
+    pub complete: Tick,
+}
+
+impl Checkpointed {
+    pub fn of(Record { assignment, progress, .. }: &Record) -> Checkpointed {
+        Checkpointed { reshaped: assignment.reshaped, complete: progress.checkpoint }
+    }
+}

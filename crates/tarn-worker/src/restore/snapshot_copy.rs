@@ -4,14 +4,14 @@
 //! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it. One whose worker has an
 //! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
-use super::graft::{Checkpointed, Grafting};
+use super::Checkpointed;
 use super::lazy_copy::{self, LazyCopy};
 use super::loading::Tally;
 use super::thin_copy::Joining;
 use crate::Process;
 use crate::inbox::Note;
 use anyhow::{Context, Result};
-use futures::future::{BoxFuture, OptionFuture, Shared};
+use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -63,9 +63,8 @@ impl Snapshots {
         Snapshots { kept, checkpoints, serving, bytes_per_second, paid_at, copied_bytes, followed_bytes }
     }
 
-    pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot, grafting: Option<&Grafting>) {
-        let base = OptionFuture::from(grafting.map(Grafting::base));
-        let kept = async { Ok(snapshot.ready().await?.on_top_of(base.await.flatten().as_ref())) }.boxed().shared();
+    pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
+        let kept = snapshot.ready().boxed().shared();
         if cut.is_checkpoint() {
             self.checkpoints.lock().insert(task, (cut, kept.clone()));
         }
