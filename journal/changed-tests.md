@@ -818,3 +818,6 @@ Somebody who wrote none of them read every change to an existing test between th
 | test | change | why |
 | --- | --- | --- |
 | The two tests of the graft, in tarn-state's `standby.rs` | Deleted | So is [the graft](bugs/state-505-a-graft-applied-patches-twice.md) |
+| `an_object_that_is_lost_or_spoilt_fails_the_read_and_gives_no_wrong_row` | It asks for the error's kind and the folder's flag, where it looked for words | Nothing reads those words any more |
+| `a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_…` | It prunes for the checkpoint that the state counts on, where uploads reserved its objects | Reservations are [deleted](keepers-and-proofs.md#the-keeper). The same reads must work, and the same fetch fail in the end |
+| The simulator's check of what replicas count on | Every joining standby counts on a checkpoint too | Stricter |

@@ -25,6 +25,14 @@ pub enum Error {
         /// What is wrong with it.
         reason: String,
     },
+    /// A segment is not here, and the object that stands in for it is damaged or gone. The local disk is not to blame.
+    #[error("checkpoint file {object} {reason}")]
+    Lost {
+        /// The object's address.
+        object: String,
+        /// What is wrong with it.
+        reason: String,
+    },
     /// The [`Remote`](crate::Remote) did not serve a read. Try again.
     #[error("a segment could not be fetched: {0}")]
     Unavailable(String),

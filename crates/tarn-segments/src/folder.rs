@@ -36,6 +36,7 @@ struct Shared {
     remote: Mutex<Option<Arc<dyn Remote>>>,
     sieves: Mutex<Option<Sieves>>,
     may_use_ring: AtomicBool,
+    has_met_damage: AtomicBool,
 }
 
 impl Folder {
@@ -49,6 +50,7 @@ impl Folder {
             remote: Mutex::default(),
             sieves: Mutex::default(),
             may_use_ring: true.into(),
+            has_met_damage: false.into(),
         }))
     }
 
@@ -75,6 +77,15 @@ impl Folder {
 
     pub(crate) fn may_use_ring(&self) -> bool {
         self.0.may_use_ring.load(Relaxed)
+    }
+
+    /// Whether any copy of one of its segments, here or elsewhere, has proved to be damaged or lost.
+    pub fn has_met_damage(&self) -> bool {
+        self.0.has_met_damage.load(Relaxed)
+    }
+
+    pub(crate) fn note_damage(&self) {
+        self.0.has_met_damage.store(true, Relaxed);
     }
 
     /// A view with no rows.
@@ -196,9 +207,9 @@ impl Folder {
     }
 
     /// The same, and waits for the answers.
-    pub(crate) fn read_remote(&self, ranges: Vec<RemoteRange>) -> Result<Vec<Bytes>> {
+    pub(crate) fn read_remote(&self, ranges: Vec<RemoteRange>, is_awaited: bool) -> Result<Vec<Bytes>> {
         let (reply, answers) = mpsc::sync_channel(1);
-        self.fetch(ranges, true, Box::new(move |answers| drop(reply.send(answers))));
+        self.fetch(ranges, is_awaited, Box::new(move |answers| drop(reply.send(answers))));
         answers.recv().unwrap_or_else(|_| Err(Error::Unavailable("the worker is stopping".to_owned())))
     }
 }

@@ -43,6 +43,7 @@ mod hashes;
 mod list;
 mod merge;
 mod policy;
+mod proof;
 mod read;
 pub mod record;
 mod remote;

@@ -106,6 +106,11 @@ struct Reading<'a> {
 impl View {
     /// The bodies of these keys. It costs about one read of the disk for each key that has a row. Blocks.
     pub fn read(&self, keys: &[impl AsRef<[u8]>]) -> Result<Bodies> {
+        self.read_as(keys, true)
+    }
+
+    /// See [`Remote::fetch`](crate::Remote::fetch) for `is_awaited`.
+    pub(crate) fn read_as(&self, keys: &[impl AsRef<[u8]>], is_awaited: bool) -> Result<Bodies> {
         let (keys, mut fetched) = (Vec::from_iter(keys.iter().map(AsRef::as_ref)), Fetched::default());
         loop {
             let (bodies, lacking) = self.read_at_hand(&keys, &fetched)?;
@@ -113,7 +118,7 @@ impl View {
                 return Ok(bodies);
             }
             let blocks = Lacking::blocks(&lacking);
-            fetched.add(&blocks, self.folder.read_remote(blocks.clone())?);
+            fetched.add(&blocks, self.folder.read_remote(blocks.clone(), is_awaited)?);
         }
     }
 

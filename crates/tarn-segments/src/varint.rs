@@ -11,6 +11,11 @@ pub fn write(length: usize, put: impl FnMut(u8)) {
     varint::write(length as u64, put);
 }
 
+/// How many bytes a length takes.
+pub(crate) fn size_bytes(length: usize) -> usize {
+    length.max(1).ilog2() as usize / 7 + 1
+}
+
 /// Takes a length off the front of `bytes`. `None` if it is cut short or too long.
 #[inline]
 pub fn take(bytes: &mut &[u8]) -> Option<usize> {

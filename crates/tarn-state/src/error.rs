@@ -3,9 +3,6 @@
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-/// How the reason starts when a file is not what was written.
-const DAMAGE: &str = "the file is damaged: ";
-
 /// This crate's results.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -19,6 +16,8 @@ pub enum Error {
         path: PathBuf,
         /// What happened to it.
         reason: String,
+        /// Whether the disk answered, with other bytes than were written.
+        is_damage: bool,
     },
     /// The object store did not serve a request. Try again.
     #[error("the checkpoint store is unavailable: {0}")]
@@ -31,6 +30,9 @@ pub enum Error {
         /// What is wrong with it.
         reason: String,
     },
+    /// Files match their checksums, but make no sense, so they were wrong when they were written. No copy of them is any better.
+    #[error("the state's files are unsound: {0}")]
+    Unsound(String),
     /// A snapshot or a cut was broken off or damaged between two workers. Seed the standby again.
     #[error("state did not arrive whole: {0}")]
     Transfer(String),
@@ -55,27 +57,26 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn disk(path: &Path, reason: impl Display) -> Error {
-        Error::Disk { path: path.to_owned(), reason: reason.to_string() }
+        Error::Disk { path: path.to_owned(), reason: reason.to_string(), is_damage: false }
     }
 
     pub(crate) fn corrupt(path: &Path) -> Error {
-        Error::disk(path, format!("{DAMAGE}it does not match its checksum"))
+        Error::damaged(path.to_owned(), "it does not match its checksum")
+    }
+
+    fn damaged(path: PathBuf, how: &str) -> Error {
+        Error::Disk { path, reason: format!("the file is damaged: {how}"), is_damage: true }
     }
 
     /// Of a failure to open files: what is wrong with their contents, if it is those and not the disk that failed. For
     /// files that have matched their checksums, that means they were unsound when they were written.
     pub fn unsoundness(&self) -> Option<&str> {
         match self {
-            Error::Disk { reason, .. } if reason.starts_with(DAMAGE) => Some(reason),
+            Error::Disk { reason, is_damage: true, .. } | Error::Unsound(reason) => Some(reason),
             // Records that cannot be decoded.
             Error::Transfer(reason) => Some(reason),
             _ => None,
         }
-    }
-
-    /// Whether a `message` quotes an error about a bad block in a file.
-    pub fn tells_of_bad_block(message: &str) -> bool {
-        message.contains(DAMAGE)
     }
 
     pub(crate) fn missed_chunk() -> Error {
@@ -90,10 +91,11 @@ impl Error {
 impl From<tarn_segments::Error> for Error {
     fn from(error: tarn_segments::Error) -> Error {
         match error {
-            tarn_segments::Error::Disk { path, reason } => Error::Disk { path, reason },
-            tarn_segments::Error::Damaged { path, reason } => Error::Disk { path, reason: format!("{DAMAGE}{reason}") },
+            tarn_segments::Error::Disk { path, reason } => Error::Disk { path, reason, is_damage: false },
+            tarn_segments::Error::Damaged { path, reason } => Error::damaged(path, &reason),
+            tarn_segments::Error::Lost { object, reason } => Error::Checkpoint { file: object, reason },
             tarn_segments::Error::Unavailable(reason) => Error::Unavailable(reason),
-            tarn_segments::Error::Invalid(reason) => Error::Transfer(reason),
+            tarn_segments::Error::Invalid(reason) => Error::Unsound(reason),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What every way of moving a state has: a checked reading of its files, and a measure of progress.
 
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::{Segment, pace};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -56,7 +56,7 @@ impl FileReader {
         let piece = self.file.read(self.offset..end)?;
         (self.offset, self.checksum) = (end, crc32c::crc32c_append(self.checksum, &piece));
         let is_damaged = self.left_bytes() == 0 && self.checksum != self.file.info().checksum;
-        if is_damaged { Err(Error::corrupt(self.file.path())) } else { Ok(piece) }
+        if is_damaged { Err(self.file.damaged("it does not match its checksum").into()) } else { Ok(piece) }
     }
 
     /// Passes the rest to `sink` in small pieces, each in its chore's turn. Blocks.

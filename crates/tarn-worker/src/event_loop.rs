@@ -47,8 +47,13 @@ struct EventLoop {
     is_dismissed: bool,
 }
 
-pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: CoordinatorClient) -> Result<()> {
-    let driver = WorkerDriver {
+/// One that has no role yet.
+pub(crate) fn driver(
+    process: &Arc<Process>,
+    notes: Receiver<Note>,
+    coordinators: CoordinatorClient,
+) -> Result<WorkerDriver> {
+    Ok(WorkerDriver {
         links: Links::new(process.clone(), mio::Poll::new()?),
         archive: Archive::start(process.clone())?,
         gauges: Gauges::start(),
@@ -69,8 +74,11 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         is_polling: false,
         awaits_checkpoint: false,
         is_verifying_stop: false,
-        checkpoint: Default::default(),
-    };
+    })
+}
+
+pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: CoordinatorClient) -> Result<()> {
+    let driver = driver(&process, notes, coordinators)?;
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let meter = Meter::start();
     let (maintenance, headroom) = (Maintenance::default(), Headroom::new(process.job.settings.memory_bytes));
@@ -146,7 +154,7 @@ impl EventLoop {
             Note::Connected { peer, stream, dialed } => driver.links.on_connected(peer, stream, dialed),
             Note::Loaded(role, state) => {
                 if let Some(replica) = driver.replicas.get_mut(&role) {
-                    replica.state = Some(*state);
+                    replica.load(*state);
                     driver.tails.remove(&role.task);
                 }
             }
@@ -242,7 +250,6 @@ impl EventLoop {
         driver.awaits_checkpoint = progress.is_stopping() || progress.phase.awaits_checkpoint();
         driver.is_verifying_stop = progress.is_verifying_stop();
         let checkpointed = crate::restore::Checkpointed::of(worker.record());
-        driver.checkpoint = checkpointed.complete;
         process.checkpointed.send_if_modified(|known| std::mem::replace(known, checkpointed) != checkpointed);
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
         driver.links.final_epoch = worker.frontier().epoch;

@@ -22,6 +22,8 @@ mod prefault;
 mod replica;
 mod restore;
 mod schedule;
+#[cfg(test)]
+mod seeded;
 mod sink;
 mod source;
 mod task;
@@ -29,6 +31,7 @@ mod task;
 use anyhow::Result;
 use parking_lot::Mutex;
 use std::path::PathBuf;
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 use tarn_connectors::retry;
@@ -98,6 +101,66 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    fn new(
+        job: Job,
+        me: Member,
+        clock: Clock,
+        dir: PathBuf,
+        models: Arc<models::Library>,
+        [stores, lookups, bulk]: [Handle; 3],
+    ) -> Result<(Process, Receiver<inbox::Note>)> {
+        let transfers = threads::runtime("transfers")?;
+        let (inbox, notes) = inbox::Inbox::new()?;
+        let process = Process {
+            disk_space: health::disk_space::DiskSpace::new(&dir)?,
+            disk_probe: health::disk_probe::DiskProbe::start(&dir, job.settings.silence)?,
+            disk_listed: Once::new(),
+            pool: Pool::new(job.state_memory_bytes())?.with_page_cache(job.page_cache_bytes()),
+            read_ahead: source::read_ahead::ReadAhead::new(job.read_ahead_bytes()),
+            local: Arc::new(restore::local_copies::LocalCopies::find(
+                job.settings.dir.join(restore::local_copies::FOLDER),
+                job.program.sieves(),
+            )),
+            stored_files: tarn_state::StoredFiles::new(transfers.clone()).into(),
+            lending: lending::Lending::new(job.usable_memory_bytes()).into(),
+            doubts: health::store_probe::Doubts::default(),
+            snapshots: restore::snapshot_copy::Snapshots::new(job.settings.rebuild_bytes_per_second),
+            uploaded_bytes: Arc::default(),
+            ledger_scans: Default::default(),
+            counters: Counters::default(),
+            pending_metrics: Mutex::default(),
+            health: Mutex::default(),
+            fetch_interval: Mutex::new(job.settings.flush_interval),
+            taken_over_at: Mutex::new(std::time::Instant::now()),
+            output_limits: Default::default(),
+            ban: Mutex::default(),
+            death_notes: DeathNotes::find(&job.settings.dir),
+            input_hold: Mutex::default(),
+            record_version: Default::default(),
+            checkpointed: Default::default(),
+            activity: health::watchdog::Activity::default(),
+            clock: clock.restarted(),
+            stores,
+            ledger: threads::ledger_runtime()?,
+            job,
+            me,
+            dir,
+            models,
+            inbox,
+            lookups,
+            transfers,
+            bulk,
+        };
+        Ok((process, notes))
+    }
+
+    /// Tells its files where to read those that are missing.
+    fn share(self) -> Arc<Process> {
+        self.local.folder.set_remote(self.stored_files.clone());
+        self.stored_files.set_holders(self.lending.clone());
+        Arc::new(self)
+    }
+
     /// Adds its disk to those that an erasure must reach.
     fn list_disk(&self) {
         self.disk_listed.call_once(|| {
@@ -143,52 +206,10 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pid: std::process::id(),
     };
     tracing::info!("worker {} on host {} is listening at {}", me.name, me.host, me.address);
-    let transfers = threads::runtime("transfers")?;
-    let (inbox, notes) = inbox::Inbox::new()?;
-    let process = Arc::new(Process {
-        disk_space: health::disk_space::DiskSpace::new(&dir)?,
-        disk_probe: health::disk_probe::DiskProbe::start(&dir, job.settings.silence)?,
-        disk_listed: Once::new(),
-        pool: Pool::new(job.state_memory_bytes())?.with_page_cache(job.page_cache_bytes()),
-        read_ahead: source::read_ahead::ReadAhead::new(job.read_ahead_bytes()),
-        local: Arc::new(restore::local_copies::LocalCopies::find(
-            job.settings.dir.join(restore::local_copies::FOLDER),
-            job.program.sieves(),
-        )),
-        stored_files: tarn_state::StoredFiles::new(transfers.clone()).into(),
-        lending: lending::Lending::new(job.usable_memory_bytes()).into(),
-        doubts: health::store_probe::Doubts::default(),
-        snapshots: restore::snapshot_copy::Snapshots::new(job.settings.rebuild_bytes_per_second),
-        uploaded_bytes: Arc::default(),
-        ledger_scans: Default::default(),
-        counters: Counters::default(),
-        pending_metrics: Mutex::default(),
-        health: Mutex::default(),
-        fetch_interval: Mutex::new(job.settings.flush_interval),
-        taken_over_at: Mutex::new(std::time::Instant::now()),
-        output_limits: Default::default(),
-        ban: Mutex::default(),
-        death_notes: DeathNotes::find(&job.settings.dir),
-        input_hold: Mutex::default(),
-        record_version: Default::default(),
-        checkpointed: Default::default(),
-        activity: health::watchdog::Activity::default(),
-        clock: clock.restarted(),
-        stores: stores.clone(),
-        ledger: threads::ledger_runtime()?,
-        job,
-        me,
-        dir,
-        models,
-        inbox,
-        lookups,
-        transfers,
-        bulk,
-    });
+    let (process, notes) = Process::new(job, me, clock, dir, models, [stores.clone(), lookups, bulk])?;
+    let process = process.share();
     let local = process.local.clone();
-    local.folder.set_remote(process.stored_files.clone());
-    process.stored_files.set_holders(process.lending.clone());
-    threads::before_dying(move |reason| local.warn_successor(reason));
+    threads::before_dying(move |_| local.warn_successor());
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     prefault::start(process.clone())?;

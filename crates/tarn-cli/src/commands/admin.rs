@@ -31,7 +31,7 @@ pub enum Command {
         /// Read the saved state back from the checkpoint store, and mend any damage; this is the default
         #[arg(long, conflicts_with = "no_verify")]
         verify: bool,
-        /// Spare the time of that download; keep the workers' disks then, until the job runs again
+        /// Spare the time of that download; keep the workers' disks then, until the job is protected again
         #[arg(long)]
         no_verify: bool,
         #[command(flatten)]

@@ -164,8 +164,8 @@ impl Course {
             .map_err(|why| (StatusCode::INTERNAL_SERVER_ERROR, why.message))
     }
 
-    /// Waits until the ledger and the checkpoint store have let go of all that they hold now. A later checkpoint is needed for
-    /// that, since the last may have reserved old files for a standby that was joining.
+    /// Waits until the ledger and the checkpoint store have let go of all that they hold now. That happens only when a later
+    /// checkpoint has completed.
     async fn clear_stores(&self) -> Result<(), Refusal> {
         let instance = self.process.job.instance_of(&self.next_record().await?.assignment);
         let ledger = instance.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?.stores.ledger;

@@ -137,6 +137,9 @@ impl CoordinatorLoop {
                 let why = "another version has taken the job over than the one that it was stopped for, and is running";
                 return Err((StatusCode::CONFLICT, format!("{why}; run `tarn upgrade` again")));
             }
+            _ if is_replaced && self.coordinator.is_reading_stopping_point() => {
+                "the new version has started, and is still reading its state; keep the old workers' disks".into()
+            }
             _ if is_replaced => return done("the new version is running"),
             JobPhase::Running if let Err(missing) = &chosen => {
                 self.process.successors.explain(missing.clone()).map_err(|why| (StatusCode::CONFLICT, why))?

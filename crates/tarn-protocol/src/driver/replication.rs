@@ -24,8 +24,8 @@ pub trait Replication {
     /// Rule 11: gives a new standby the snapshot that its primary keeps, by fetching the files that this disk lacks. Ends in
     /// [`Event::CaughtUp`](super::Event::CaughtUp), once that and nearly all the changes given since are applied.
     ///
-    /// A thin standby is given the last complete checkpoint, and leaves out the rows that this has.
-    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, thin_at: Option<Tick>);
+    /// `checkpoint` is the last complete one. A large standby may start without the rows that this has, and a thin one leaves them out.
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, checkpoint: Tick, is_thin: bool);
 
     /// Rule 11: all that a standby has been told to apply so far leads exactly to the cut of this checkpoint. It is to fetch
     /// the primary's snapshot in the same way, and put that in the place of those changes. Nothing waits for this, and it may
@@ -43,8 +43,8 @@ pub trait Replication {
     /// A standby is thin no longer, perhaps because it is about to be promoted. It is to fetch all that it lacks.
     fn fill(&mut self, standby: Role);
 
-    /// Rule 6: the oldest checkpoint that is, or may be, read for a replica that is or was thin. A replica begins with the one that
-    /// it is given as it becomes thin, and never goes back.
+    /// Rule 6: the oldest checkpoint that is, or may be, read for a replica that lacks files. A replica begins with the one that
+    /// it is given as it starts or becomes thin, and never goes back.
     fn counts_on(&self) -> Option<Tick>;
 
     /// Keeps a chunk of changes, which is never empty, for a cut that is not known to be complete.

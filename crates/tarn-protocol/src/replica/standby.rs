@@ -247,7 +247,8 @@ impl Standby {
         // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
         // any later one includes it, and a standby that is not yet promotable goes when its primary does.
         self.thin_at = self.thin_seat(cx);
-        cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick, self.thin_at);
+        let (primary, checkpoint) = (cx.placement(self.role.task).primary, cx.progress().checkpoint);
+        cx.driver.copy_snapshot(self.role, primary, cut.tick, checkpoint, self.thin_at.is_some());
         first.revise(cut);
         self.applied = Some(first);
         Ok(())

@@ -406,7 +406,7 @@ impl Worker {
                 }
                 RoleState::Standby(standby) => {
                     let placement = &record.assignment.tasks[task.index()];
-                    if placement.seat(self.shared.me).is_some_and(|seat| seat.is_thin) {
+                    if placement.seat(self.shared.me).is_some_and(|seat| seat.is_thin || seat.listed.is_none()) {
                         report.counts_on.get_or_insert(record.progress.checkpoint);
                     }
                     let joining = placement.seat(self.shared.me).is_some_and(|seat| seat.listed.is_none());

@@ -75,6 +75,11 @@ impl StoreCheck {
         self.coordinator.get().is_some()
     }
 
+    /// Notes that this process shares the `store` with the job's others.
+    pub fn confirm(&self, store: Store) {
+        self.confirmed.send_modify(|confirmed| _ = confirmed.insert(store));
+    }
+
     fn is_confirmed(&self, store: Store) -> bool {
         self.confirmed.borrow().contains(&store)
     }
@@ -151,7 +156,7 @@ impl StoreCheck {
                     return Err(store.refusal_of_copy(job, &witness));
                 }
             }
-            self.confirmed.send_modify(|confirmed| _ = confirmed.insert(store));
+            self.confirm(store);
         }
         Ok(())
     }
@@ -229,7 +234,7 @@ impl StoreCheck {
             }
         }
         match store.probe(job, instance, &record).await? {
-            Verdict::Original => self.confirmed.send_modify(|confirmed| _ = confirmed.insert(store)),
+            Verdict::Original => self.confirm(store),
             // A later check has passed meanwhile, so that witness has slept through the end of its job.
             Verdict::Copy(_) if self.is_confirmed(store) => {}
             Verdict::Copy(witness) => return Ok(Some(store.refusal_of_copy(job, &witness))),

@@ -44,7 +44,7 @@ pub struct Settings {
     pub tolerate: u32,
 
     /// Whether a large task's second and third standbys leave its rows in the checkpoint store
-    #[arg(long, value_name = "KIND", default_value = "auto")]
+    #[arg(long, value_name = "KIND", default_value = "whole")]
     pub second_standby: SecondStandby,
 
     /// The time between durable checkpoints

@@ -167,7 +167,7 @@ pub enum JobState {
     Starting,
     /// Every task is live.
     Running,
-    /// A standby or a spare coordinator is taking over.
+    /// A standby or a spare coordinator is taking over, or tasks that have gone on from a stopping point are still reading its files.
     Recovering,
     /// Every task is restoring the last checkpoint and replaying the ledger.
     RollingBack,

@@ -106,7 +106,14 @@ impl Segment {
 
     /// Says that a copy of it is not what was written.
     pub fn damaged(&self, reason: &str) -> Error {
+        self.folder.note_damage();
         Error::Damaged { path: self.path.clone(), reason: reason.to_owned() }
+    }
+
+    /// Says that it is not here, and that this `object`, which stands in for it, is damaged or gone.
+    pub fn lost(&self, object: String, reason: String) -> Error {
+        self.folder.note_damage();
+        Error::Lost { object, reason }
     }
 
     pub(crate) fn malformed(&self) -> Error {
@@ -176,9 +183,10 @@ impl Segment {
     fn read_as(self: &Arc<Segment>, range: Range<u64>, contents: Contents) -> Result<Bytes> {
         match self.read_here(&range)? {
             Some(bytes) => Ok(bytes),
-            None => {
-                Ok(self.folder.read_remote(vec![RemoteRange { segment: self.clone(), range, contents }])?.remove(0))
-            }
+            None => Ok(self
+                .folder
+                .read_remote(vec![RemoteRange { segment: self.clone(), range, contents }], true)?
+                .remove(0)),
         }
     }
 
@@ -226,6 +234,12 @@ impl Segment {
     /// The same for one scan, with no filters.
     pub(crate) fn unshared_tail(self: &Arc<Segment>, hashes: Hashes) -> Result<Resident> {
         self.read_tail(hashes, 0, &mut Residents::default())
+    }
+
+    /// The same for one look. It is read only if no view has it in memory.
+    pub(crate) fn passing_tail(self: &Arc<Segment>, hashes: Hashes) -> Result<Resident> {
+        let found = self.residents.lock().find(hashes);
+        found.map_or_else(|| self.read_tail(hashes, usize::MAX, &mut Residents::default()), Ok)
     }
 
     fn read_tail(

@@ -5,10 +5,12 @@
 //! index:  records:u32  blocks:u32  filter_blocks:u32  first_hash:u64 * blocks  end:u32 * blocks  filter
 //! ```
 
+use super::block::TRAILER_BYTES;
 use super::filter::{self, Filter};
 use crate::hashes::Hashes;
 use crate::list::FileInfo;
 use crate::record::Record;
+use crate::varint;
 use std::ops::Range;
 
 /// Small rows share a block of up to this size. A larger row has a block to itself.
@@ -135,6 +137,15 @@ impl Index {
         let block_bytes = self.may_have(hash).then(|| self.block_of(hash))??.len();
         let mean_bytes = (self.ends.last()? / self.records) as usize;
         Some(if block_bytes > ROW_BLOCK_BYTES { block_bytes } else { mean_bytes.min(block_bytes) })
+    }
+
+    /// The exact length of the body of the row with this key and its hash, if that row is so large that it has a block to itself.
+    pub fn lone_body_bytes(&self, hash: u64, key: &[u8]) -> Option<usize> {
+        let block = self.blocks_through(hash).checked_sub(1).filter(|block| self.first_hashes[*block] == hash)?;
+        let block_bytes = Some(self.bytes_of(block..block + 1).len()).filter(|bytes| *bytes > ROW_BLOCK_BYTES)?;
+        let rest_bytes = block_bytes.checked_sub(TRAILER_BYTES + varint::size_bytes(key.len()) + key.len())?;
+        let mut bodies = (1..=varint::BYTES_MAX).filter_map(|length_bytes| rest_bytes.checked_sub(length_bytes));
+        bodies.find(|body_bytes| body_bytes + varint::size_bytes(2 * body_bytes) == rest_bytes)
     }
 
     fn memory_bytes(&self) -> usize {

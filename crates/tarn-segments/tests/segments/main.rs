@@ -2,6 +2,7 @@
 
 mod damage;
 mod model;
+mod proof;
 mod sharing;
 mod shelf;
 mod support;

@@ -5,7 +5,7 @@ use tarn_protocol::{Tick, TraceEvent};
 use tarn_sim::Moment;
 
 /// Runs until a checkpoint waits for nothing but the middle task's part.
-fn start() -> (Sim, Tick, BarrierId) {
+pub fn start() -> (Sim, Tick, BarrierId) {
     let mut sim = Sim::protected(chain(1));
     let middle = sim.primary(MIDDLE);
     let upload = sim.hold(move |packet| packet.from == middle && is_for(packet, Store::Checkpoints));

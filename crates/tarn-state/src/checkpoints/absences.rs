@@ -1,7 +1,7 @@
 //! Believing that an object is missing only when the bucket itself says so.
 //!
-//! `object_store` takes any 404 for a missing object. But a proxy that has lost its route answers 404 too, and a checkpoint that
-//! is thought lost fails the job.
+//! `object_store` takes any 404 for a missing object. But a proxy that has lost its route answers 404 too, a gateway that is
+//! starting may say that the whole bucket is missing, and a checkpoint that is thought lost fails the job.
 
 use futures::stream::BoxStream;
 use object_store::path::Path;
@@ -11,16 +11,21 @@ use object_store::{
 };
 use std::fmt;
 
-/// How S3, Google and Azure say that an object, or its bucket, is not there.
-const ABSENCES: [&str; 4] = ["NoSuchKey", "NoSuchBucket", "BlobNotFound", "ContainerNotFound"];
+/// How S3, Google and Azure say that an object is not there, and that its bucket is not.
+const ABSENCES: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
+const BUCKET_ABSENCES: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 
 /// A bucket whose reads give [`Error::NotFound`] only for an object that is not there.
 #[derive(Debug)]
 pub(super) struct Confirming<Store>(pub Store);
 
-fn is_signed_by_store(error: &Error) -> bool {
+fn has_code(error: &Error, codes: [&str; 2]) -> bool {
     let text = error.to_string();
-    ABSENCES.iter().any(|code| text.contains(&format!("<Code>{code}</Code>")))
+    codes.iter().any(|code| text.contains(&format!("<Code>{code}</Code>")))
+}
+
+fn is_signed_by_store(error: &Error) -> bool {
+    has_code(error, ABSENCES)
 }
 
 impl<Store: ObjectStore> Confirming<Store> {
@@ -29,6 +34,11 @@ impl<Store: ObjectStore> Confirming<Store> {
         match self.0.list_with_delimiter(object.parent().as_ref()).await {
             Ok(listing) => Ok(listing.objects.iter().any(|it| it.location == *object)),
             Err(error) if is_signed_by_store(&error) => Ok(false),
+            Err(error) if has_code(&error, BUCKET_ABSENCES) => {
+                let source =
+                    format!("the bucket is said not to exist; if it is gone for good, create it again: {error}");
+                Err(Error::Generic { store: "bucket", source: source.into() })
+            }
             Err(error) => Err(doubt(object, &format!("its folder cannot be listed: {error}"))),
         }
     }

@@ -5,7 +5,7 @@ use super::inventory::Listing;
 use super::layout::{file_of, folder_of, parse_name, task_folder};
 use crate::error::{Error, Result};
 use futures::future::try_join_all;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::SystemTime;
 use tarn_protocol::{TaskId, Tick};
 use tarn_segments::Name;
@@ -15,6 +15,8 @@ use tarn_segments::Name;
 pub(super) struct Base {
     /// For each file, an object that no pruning can remove: one that the base names, or else one that is newer.
     objects: HashMap<Name, String>,
+    /// All the files that it names.
+    pub files: HashSet<Name>,
     /// When the task's part of it was written, by the store's clock.
     pub written_at: Option<SystemTime>,
     /// What the store has now, in the folders of those objects.
@@ -57,6 +59,7 @@ impl Checkpoints {
                 outcome => outcome?,
             };
             base.objects.extend(part.objects().filter_map(|object| Some((file_of(object)?, object.clone()))));
+            base.files.extend(part.files.iter().filter_map(|(listed, _)| listed.name.parse::<Name>().ok()));
             base.written_at = base.written_at.max(Some(written_at));
         }
         // With no base to read, this is the request that shows whether the store is away.

@@ -19,7 +19,7 @@
 //! # Why pruning needs no lock
 //!
 //! Pruning for a complete checkpoint removes the objects that are older than it and that none of its parts names. And
-//! **a part names, or reserves, only objects that its base names or that are newer than its base.**
+//! **a part names only objects that its base names or that are newer than its base.**
 //!
 //! Take an object that a complete checkpoint names, and go back from base to base. That passes every earlier complete
 //! checkpoint, and each one names the object, until one is older than the object. So no pruning for an earlier checkpoint
@@ -31,8 +31,7 @@
 //! completed or been given up, and the news be on its way. So the protocol names the base later, from the record in
 //! which this checkpoint is the only one that can complete next.
 //!
-//! Standbys fetch their files from their primaries. Only a new one may count on objects, until its own files have come, and for
-//! so long its primary's parts *reserve* those objects.
+//! A replica that lacks files may read a checkpoint that is no longer the last. Its worker says so, and the leader prunes for that one.
 
 #[cfg(feature = "s3")]
 mod absences;
@@ -52,6 +51,7 @@ mod marker;
 mod meta;
 mod models;
 mod passwords;
+mod proving;
 mod prune;
 mod scatter;
 mod scrub;
@@ -69,7 +69,7 @@ pub use spread::SpreadCheckpoints;
 pub use upload::ReadyPart;
 
 use crate::error::{Error, Result};
-use crate::{Name, Slack};
+use crate::{Name, Pool, Slack};
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
@@ -113,8 +113,8 @@ pub struct Checkpoints {
     /// One permit for each byte of the pieces that uploads hold.
     upload_memory: Arc<Semaphore>,
     slack: Slack,
-    /// The files whose objects an upload keeps from being pruned, though its snapshot may not have them.
-    reserved: Arc<[Name]>,
+    /// That of the worker whose snapshots it uploads.
+    pool: Option<Pool>,
     /// How much an upload reads back of the objects that show no sign of damage.
     scrub_bytes: u64,
     /// An upload uses no object again that has not been read back since.
@@ -167,6 +167,11 @@ impl Checkpoints {
         Ok((patient_store, root.parent().and_then(|job| job.parent()).unwrap_or_default()))
     }
 
+    /// The checkpoints of a job in a store of the caller's own, such as one that a test controls.
+    pub fn in_store(store: impl ObjectStore) -> Checkpoints {
+        Checkpoints::on(store, "", ObjectPath::default(), None)
+    }
+
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
         let limit = || Arc::new(Semaphore::new(TRANSFERS_MAX));
         let store = Arc::new(store);
@@ -183,7 +188,7 @@ impl Checkpoints {
             downloads: limit(),
             slack: Slack::default(),
             scrub_bytes: 0,
-            reserved: Arc::default(),
+            pool: None,
             distrusts_before: None,
             uploaded_bytes: Arc::default(),
             parts_read: Arc::default(),

@@ -7,8 +7,8 @@
 use super::base::Base;
 use super::layout::Listed;
 use super::{Checkpoints, PIECE_BYTES, TRANSFERS_MAX};
-use crate::Chore;
 use crate::error::{Error, Result};
+use crate::{Chore, Name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path as ObjectPath;
@@ -22,9 +22,13 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(3600);
 /// How much of its objects a task reads back, on average.
 const BYTES_PER_SECOND: f64 = 1e6;
 
-/// What one primary knows of the objects that its parts use.
+/// What one primary knows of the files and the objects that its parts use.
 #[derive(Default)]
-pub struct Scrub(Mutex<HashMap<String, Seen>>);
+pub struct Scrub {
+    objects: Mutex<HashMap<String, Seen>>,
+    /// The files of the last snapshot that it has [proved](super::proving).
+    pub(super) proved: Mutex<HashSet<Name>>,
+}
 
 #[derive(Clone, Default)]
 struct Seen {
@@ -73,7 +77,7 @@ struct Found<'a> {
 impl Scrub {
     pub(super) fn note_written(&self, object: &str, tag: Option<String>) {
         let seen = Seen { tag: Some(plain_tag(tag)), written_at: Some(Instant::now()), ..Seen::default() };
-        self.0.lock().insert(object.to_owned(), seen);
+        self.objects.lock().insert(object.to_owned(), seen);
     }
 }
 
@@ -96,7 +100,7 @@ impl Checkpoints {
         base: &Base,
     ) -> Result<HashSet<&'a str>> {
         let used = HashSet::<_>::from_iter(objects.iter().map(|(_, object)| object));
-        scrub.0.lock().retain(|object, _| used.contains(object));
+        scrub.objects.lock().retain(|object, _| used.contains(object));
         let found = objects.iter().filter_map(|(listed, object)| self.look(scrub, object, listed, base));
         let turns = self.share_out(found.collect());
         let reads = Vec::from_iter(
@@ -113,7 +117,7 @@ impl Checkpoints {
         if self.distrusts_before.is_none() {
             return Ok(());
         }
-        let tag = scrub.0.lock().get(object).and_then(|seen| seen.tag.clone()).unwrap_or_default();
+        let tag = scrub.objects.lock().get(object).and_then(|seen| seen.tag.clone()).unwrap_or_default();
         let found = Found { object, listed, tag, seen: Seen::default() };
         let spoilt = || format!("{}{} did not keep what was just written to it", self.origin, self.file_path(object));
         self.read_back(scrub, found, listed.size_bytes).await?.map(drop).ok_or_else(|| Error::Unavailable(spoilt()))
@@ -121,7 +125,7 @@ impl Checkpoints {
 
     fn look<'a>(&self, scrub: &Scrub, object: &'a str, listed: &'a Listed, base: &Base) -> Option<Found<'a>> {
         let stored = base.listing.get(object).filter(|stored| stored.size == listed.size_bytes)?;
-        let (tag, known) = (plain_tag(stored.e_tag.clone()), scrub.0.lock().get(object).cloned());
+        let (tag, known) = (plain_tag(stored.e_tag.clone()), scrub.objects.lock().get(object).cloned());
         // An earlier primary looked at it as it made the base's part.
         let is_vouched_for = base.written_at.is_some_and(|at| is_unchanged_since(stored, at));
         let seen = known.unwrap_or_else(|| Seen { tag: is_vouched_for.then(|| tag.clone()), ..Seen::default() });
@@ -168,7 +172,7 @@ impl Checkpoints {
         if !is_sound {
             tracing::warn!("{}{object} cannot be read back as it was written, and is replaced", self.origin);
         }
-        scrub.0.lock().insert(name.to_owned(), seen);
+        scrub.objects.lock().insert(name.to_owned(), seen);
         Ok(is_sound.then_some(name))
     }
 
@@ -194,10 +198,10 @@ mod tests {
         let store = Checkpoints::new("/unused", "job", 1).unwrap().with_scrub_over(Duration::from_secs(1));
         let scrub = Scrub::default();
         ["old", "new"].into_iter().for_each(|object| scrub.note_written(object, None));
-        scrub.0.lock().get_mut("old").unwrap().sound_at = Some(Instant::now() - 2 * REREAD_INTERVAL);
+        scrub.objects.lock().get_mut("old").unwrap().sound_at = Some(Instant::now() - 2 * REREAD_INTERVAL);
 
         let listed = &Listed { name: String::new(), size_bytes: store.scrub_bytes, checksum: 0 };
-        let found = |object| Found { object, listed, tag: String::new(), seen: scrub.0.lock()[object].clone() };
+        let found = |object| Found { object, listed, tag: String::new(), seen: scrub.objects.lock()[object].clone() };
         let turns = store.share_out(["new", "old"].map(found).into());
         let read = turns.into_iter().filter(|(_, end)| *end > 0).map(|(found, _)| found.object);
         assert_eq!(Vec::from_iter(read), ["old"]);

@@ -2,10 +2,10 @@
 
 use super::layout::{Contents, LIST_FILE, Listed, Part};
 use super::{Checkpoints, Scrub, TRANSFERS_MAX, blocking, unavailable};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::sealed::seal;
 use crate::transfer::FileReader;
-use crate::{Name, Segment, Slack, Snapshot};
+use crate::{Pool, Segment, Snapshot};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path as ObjectPath;
@@ -27,13 +27,8 @@ pub struct ReadyPart {
 impl Checkpoints {
     /// Has uploads wait for their turn. Every task uploads at the same moment, and all at once they would take the disks
     /// and the network from the records.
-    pub fn with_slack(self, slack: Slack) -> Checkpoints {
-        Checkpoints { slack, ..self }
-    }
-
-    /// Has uploads keep the objects of these files from being pruned, where the base has any.
-    pub fn reserving(self, files: Vec<Name>) -> Checkpoints {
-        Checkpoints { reserved: files.into(), ..self }
+    pub fn with_pool(self, pool: &Pool) -> Checkpoints {
+        Checkpoints { slack: pool.slack().clone(), pool: Some(pool.clone()), ..self }
     }
 
     /// Adds the bytes that it sends to this count.
@@ -43,6 +38,8 @@ impl Checkpoints {
 
     /// Stores what is needed to make `snapshot` and `meta` the task's part of checkpoint `tick`. Files that the store
     /// already has are not sent again, whoever sent them, so it is safe and cheap to repeat after a failure.
+    ///
+    /// It fails with [`Error::Unsound`] unless the snapshot is proved to open, with each patch fitting its row.
     ///
     /// `base` must be the last checkpoint that ever completes before `tick`, or [`Tick::ZERO`] if none does.
     pub async fn upload_files(
@@ -56,9 +53,10 @@ impl Checkpoints {
     ) -> Result<ReadyPart> {
         let (small, large): (Vec<_>, Vec<_>) =
             snapshot.view().segments().into_iter().partition(|file| file.info().size_bytes <= INLINE_BYTES_MAX);
-        let names = Vec::from_iter(large.iter().map(|file| file.info().name).chain(self.reserved.iter().copied()));
+        let names = Vec::from_iter(large.iter().map(|file| file.info().name));
         let new_objects = self.names_for(&large, task, tick);
         let base = self.read_base(task, base, &names, &new_objects).await?;
+        let list = self.prove(snapshot, &base, scrub).await?;
         let with_object = |(file, new): (&Arc<Segment>, _)| {
             (Listed::of(file), base.object_of(file.info().name).cloned().unwrap_or(new))
         };
@@ -69,18 +67,23 @@ impl Checkpoints {
         let uploads = Vec::from_iter(lacking.map(|(file, (listed, object))| {
             let store = store.holder_of(object);
             async move {
+                // It could only be read from the very object that is to be replaced, or from one that may be pruned meanwhile.
+                if !file.is_here() {
+                    return Err(Error::Unavailable(format!(
+                        "it lacks file {}, which has yet to come here",
+                        listed.name
+                    )));
+                }
                 store.send(file, object, scrub).await?;
                 store.check_written(scrub, object, listed).await
             }
         }));
         stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect::<()>().await?;
 
-        let list = Bytes::from(postcard::to_stdvec(&snapshot.list()).expect("plain data encodes into memory"));
         let mut files: Vec<_> = blocking(move || small.into_iter().map(inline).collect()).await?;
         files.push((Listed::of_bytes(LIST_FILE, &list), Contents::Inline(list)));
         files.extend(objects.into_iter().map(|(listed, object)| (listed, Contents::Object(object))));
-        let reserved = self.reserved.iter().filter_map(|file| base.object_of(*file).cloned()).collect();
-        let mut part = Part { task, tick, meta, files, reserved };
+        let mut part = Part { task, tick, meta, files, reserved: Vec::new() };
         self.set_meta_apart(&mut part).await?;
         if let Some((listed, object)) = part.stored_meta() {
             store.check_written(scrub, object, listed).await?;

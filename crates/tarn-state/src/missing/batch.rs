@@ -80,7 +80,8 @@ pub(super) async fn fetch(sources: &Sources, ranges: &[RemoteRange], is_awaited:
         match spoilt {
             _ if batch.lacking == 0 => return Ok(answers),
             Some(RemoteRange { segment, range, .. }) if bad_answers == BAD_ANSWERS_MAX => {
-                return Err(segment.damaged(&format!("the checkpoint's bytes {range:?} do not match their checksum")));
+                let reason = format!("has bytes {range:?} that do not match their checksum");
+                return Err(segment.lost(segment.info().name.to_string(), reason));
             }
             _ => {}
         }

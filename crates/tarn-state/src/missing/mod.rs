@@ -13,7 +13,7 @@ pub use holder::{Holder, Holders};
 pub use yielding::Awaited;
 pub(crate) use yielding::Yielding;
 
-use crate::{Name, Remote, Segment, StoredPart};
+use crate::{Name, Remote, StoredPart};
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock, Weak};
 use tarn_segments::{Backlogged, RemoteRange, Reply};
@@ -55,11 +55,6 @@ impl StoredFiles {
     /// Whether it serves any file.
     pub fn are_in_use(&self) -> bool {
         !self.sources.parts().is_empty()
-    }
-
-    /// Whether it serves this one.
-    pub fn has(&self, file: &Segment) -> bool {
-        self.sources.part_with(file.info().name).is_some()
     }
 
     /// No task steps until all are restored. So while the result is kept, [`StoredPart::fetch_behind`] starts no file.

@@ -104,9 +104,7 @@ impl Sources {
                     }
                     return Ok(bytes);
                 }
-                Ok(Some(Err(Error::Checkpoint { file, reason }))) => {
-                    return Err(segment.damaged(&format!("it has not come, and checkpoint file {file} {reason}")));
-                }
+                Ok(Some(Err(Error::Checkpoint { file, reason }))) => return Err(segment.lost(file, reason)),
                 // The download meets the same failure, and reports it.
                 Ok(_) => sleep(RETRY_PAUSE).await,
                 Err(_) => {}

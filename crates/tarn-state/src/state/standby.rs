@@ -61,6 +61,12 @@ impl State {
         }
     }
 
+    /// Whether more changes could only be applied by reading files that it lacks and cannot reach. Apply none meanwhile, since
+    /// those reads would hold the threads that write all of the worker's states.
+    pub fn is_cut_off(&self) -> bool {
+        !self.has_all_files() && self.store.written().is_full_of_patches && !self.can_reach_files()
+    }
+
     /// Drops the changes that the store has by now, and bounds the rest.
     pub(super) fn tend_backlog(&mut self, written: &Written) {
         if !self.sweeps.has_taken(written.followed.generation) {

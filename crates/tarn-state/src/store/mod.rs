@@ -70,6 +70,8 @@ pub(crate) struct Written {
     pub loads: u64,
     /// The last mark at which it has switched to a primary's files.
     pub followed: Mark,
+    /// See [`tarn_segments::Store::is_full_of_patches`].
+    pub is_full_of_patches: bool,
 }
 
 /// Dropping it abandons its jobs, and removes in the background the files that nothing else holds.
@@ -103,6 +105,8 @@ struct Shared {
 struct Changing {
     /// The pieces before this may have been merged with older runs, and can no longer be told from those.
     merged_pieces: u64,
+    /// How many of the latest appends have been pieces.
+    pieces_in_a_row: usize,
     is_merging: bool,
     purges: purges::Purges,
 }
@@ -136,7 +140,14 @@ impl Store {
     pub fn new(pool: &Pool, folder: &Folder) -> Store {
         let segments = tarn_segments::Store::new(folder);
         let (view, followed) = (segments.view(), Mark::default());
-        let written = Written { progress: Progress::START, stats: view.stats(), pieces: 0, loads: 0, followed };
+        let written = Written {
+            progress: Progress::START,
+            stats: view.stats(),
+            pieces: 0,
+            loads: 0,
+            followed,
+            is_full_of_patches: false,
+        };
         Store(Arc::new(Shared {
             pool: pool.clone(),
             segments,
@@ -323,6 +334,7 @@ impl Shared {
                     self.trail.lock().clear();
                 }
                 self.segments.clear();
+                changing.pieces_in_a_row = 0;
                 changing.purges.note_clear();
                 self.publish(|_| ())?;
             }
@@ -343,6 +355,7 @@ impl Shared {
             Job::Write { batch, progress, has_news } => {
                 if !batch.is_empty() {
                     self.await_merges(&mut changing)?;
+                    changing.pieces_in_a_row = 0;
                     if has_news { self.append_news(&batch)? } else { self.segments.append(&batch)? }
                 }
                 self.publish(|written| written.progress = progress)?;
@@ -350,17 +363,20 @@ impl Shared {
             // The primary's files have brought it meanwhile.
             Job::WritePiece(number, _) if number < before.pieces => {}
             Job::WritePiece(number, piece) => {
+                assert_eq!(number, before.pieces, "pieces are written in order, and once each");
                 if number - before.followed.pieces >= merging::UNMERGED_PIECES_MAX {
                     self.await_merges(&mut changing)?;
                 }
                 self.append_news(&piece.records)?;
+                changing.pieces_in_a_row += 1;
                 self.publish(|written| written.pieces = number + 1)?;
             }
             // Its changes since the mark are mixed with older ones, so it must wait for a later mark.
             Job::Follow(mark, _) if mark.pieces < changing.merged_pieces || mark <= before.followed => {}
             Job::Follow(mark, snapshot) => {
-                // Since the mark it has written nothing but pieces, each as one run.
                 let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
+                assert!(own_runs <= changing.pieces_in_a_row, "its newest runs are the pieces since the mark");
+                changing.pieces_in_a_row = own_runs;
                 let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
                 self.segments.switch(view.clone())?;
                 self.trail.lock().restart(snapshot.list().fingerprint(), &view, own_runs);
@@ -382,8 +398,14 @@ impl Shared {
     /// Lets readers see the files as they are now.
     fn publish(&self, note: impl FnOnce(&mut Written)) -> Result<()> {
         let view = Arc::new(self.segments.view());
-        let mut written = Written { stats: view.stats(), ..self.written() };
+        let (before, is_full_of_patches) = (self.written(), self.segments.is_full_of_patches());
+        let mut written = Written { stats: view.stats(), is_full_of_patches, ..before };
         note(&mut written);
+        let Written { pieces, progress, followed, .. } = written;
+        assert!(
+            pieces >= before.pieces && progress >= before.progress && followed >= before.followed,
+            "no count falls"
+        );
         let (lacks_files, mut published) = (!view.has_all_files(), self.published.lock());
         self.may_lack_files.store(lacks_files, Relaxed);
         let former = std::mem::replace(&mut *published, (written, view.clone()));

@@ -379,7 +379,7 @@ async fn a_download_fetches_only_the_files_that_are_not_there() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_those_are_reserved() {
+async fn a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_pruning_spares_their_checkpoint() {
     let (task, worker, other) = (Task::new(SPILLING).await, Worker::new(CRAMPED), Worker::new(ROOMY));
     let (store, stored) = (&task.place.checkpoints, Arc::new(StoredFiles::new(tokio::runtime::Handle::current())));
     let part = Arc::new(store.part(TASK, task.last()).await.unwrap());
@@ -393,15 +393,9 @@ async fn a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_tho
     // These checkpoints have none of its files.
     let unrelated = snapshot_of(&mut other.create(), 100, 2);
     for span in 2..=4 {
-        let reserved = in_store.iter().filter(|_| span < 4).map(|file| file.info().name).collect();
-        store
-            .clone()
-            .reserving(reserved)
-            .upload(TASK, tick(1, span), tick(1, span - 1), &unrelated, META)
-            .await
-            .unwrap();
+        store.upload(TASK, tick(1, span), tick(1, span - 1), &unrelated, META).await.unwrap();
         check(&mut state, &task.rows);
-        task.place.prune(tick(1, span)).await;
+        task.place.prune(if span < 4 { part.origin().1 } else { tick(1, span) }).await;
     }
     assert!(matches!(part.fetch(in_store, &Transfer::default()).await, Err(Error::Checkpoint { .. })));
 }

@@ -114,3 +114,24 @@ fn a_disk_that_takes_no_writes_fails_the_snapshot_or_the_eviction() {
         assert!(eventually(|| state.maintain().err()).to_string().contains("task"));
     }
 }
+
+/// state-505.
+#[tokio::test]
+async fn no_part_is_stored_of_a_snapshot_whose_patch_does_not_fit_its_row() {
+    let dir = tempfile::tempdir().unwrap();
+    let checkpoints = Checkpoints::new(dir.path().join("store").to_str().unwrap(), "job", 1).unwrap();
+    let (store, mut batch) =
+        (tarn_segments::Store::new(&tarn_state::Folder::new(dir.path().join("files"))), Vec::new());
+    let upload = async |span, base| {
+        let snapshot = tarn_state::Snapshot::new(&store.view());
+        checkpoints.upload(TaskId(0), Tick { span, ..Tick::ZERO }, base, &snapshot, "meta".into()).await
+    };
+    tarn_segments::record::write_whole(&mut batch, b"key", &[1; 20_000]);
+    store.append(&std::mem::take(&mut batch)).unwrap();
+    upload(1, Tick::ZERO).await.unwrap();
+
+    tarn_segments::record::write_patch(&mut batch, b"key", &[2; 20_010], Some(0..8));
+    store.append(&batch).unwrap();
+    assert!(matches!(upload(3, Tick { span: 1, ..Tick::ZERO }).await, Err(Error::Unsound(_))));
+    assert!(checkpoints.ticks().await.unwrap().iter().all(|tick| tick.span == 1));
+}

@@ -87,3 +87,10 @@ async fn a_404_means_that_an_object_is_missing_only_if_the_store_says_so_or_list
         }
     }
 }
+
+#[tokio::test]
+async fn a_bucket_that_is_said_to_be_missing_is_only_away() {
+    let settings = scripted(|_, client| answer(client, 404, "<Error><Code>NoSuchBucket</Code></Error>"));
+    let outcome = read(&store(settings)).await;
+    assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("create it again")), "{outcome:?}");
+}

@@ -219,8 +219,8 @@ fn an_object_that_is_lost_or_spoilt_fails_the_read_and_gives_no_wrong_row() {
         let scene = Scene::new();
         let mut state = scene.open();
         scene.objects().iter().for_each(|object| damage(object));
-        let error = verify(&mut state, 0..10, 1).unwrap_err().to_string();
-        assert!(Error::tells_of_bad_block(&error) && error.contains("checkpoint"), "{error}");
+        let error = verify(&mut state, 0..10, 1).unwrap_err();
+        assert!(matches!(error, Error::Checkpoint { .. }) && state.tails().folder().has_met_damage(), "{error}");
     }
 }
 

@@ -43,7 +43,15 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Up
     let uploaded = async {
         // A part in a store that no other worker sees would make the checkpoint seem complete.
         process.job.store_check.await_confirmed(tarn_runtime::admission::Store::Checkpoints).await;
-        let files = || async { sort(store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await) };
+        let files = || async {
+            sort(match store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await {
+                // Its proof has failed, or has met a lost object. The job may well go on from a standby, or from the last checkpoint.
+                Err(error @ (tarn_state::Error::Unsound(_) | tarn_state::Error::Checkpoint { .. })) => {
+                    die(format!("task {task} cannot be checkpointed: {error}"))
+                }
+                outcome => outcome,
+            })
+        };
         let ready = persist("upload a checkpoint", files).await?;
         persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
     };
@@ -56,10 +64,12 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Up
     }
 }
 
-/// Sorts an object store's failure as a connector would.
+/// Acts on a failure by its kind. A worker whose disk has failed ends, and the rest is sorted as a connector would.
 pub(crate) fn sort<T>(outcome: tarn_state::Result<T>) -> tarn_connectors::Result<T> {
-    unless_disk(outcome).map_err(|error| match error {
-        tarn_state::Error::Checkpoint { .. } | tarn_state::Error::Url { .. } => Error::fatal(error.to_string()),
-        _ => Error::Unavailable(error.to_string()),
+    use tarn_state::Error::{Abandoned, Checkpoint, Disk, Password, Transfer, Unavailable, Unsound, Url};
+    outcome.map_err(|error| match error {
+        Disk { .. } => die(error),
+        Checkpoint { .. } | Unsound(_) | Url { .. } | Password(_) => Error::fatal(error.to_string()),
+        Unavailable(_) | Transfer(_) | Abandoned => Error::Unavailable(error.to_string()),
     })
 }

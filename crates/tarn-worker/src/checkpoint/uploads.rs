@@ -1,6 +1,8 @@
 //! A worker's uploads for a checkpoint, which outlive the primaries that began them.
 
+use crate::restore::keeper::Keeper;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use tarn_protocol::{TaskId, Tick};
 use tarn_runtime::threads::{BackgroundTask, die};
 use tarn_state::State;
@@ -9,6 +11,8 @@ use tokio::sync::oneshot;
 #[derive(Default)]
 pub(crate) struct Uploads {
     errands: BTreeMap<TaskId, BackgroundTask>,
+    /// Those of their primaries, since an upload may have to read files that are missing, or wait for them.
+    keepers: BTreeMap<TaskId, Arc<Keeper>>,
     /// For those that wait to hear which checkpoint they follow.
     bases: BTreeMap<TaskId, oneshot::Sender<Tick>>,
     /// States that have no role left, but have yet to write the snapshot that one of those errands waits for.
@@ -16,9 +20,15 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub fn start(&mut self, task: TaskId, upload: BackgroundTask, base: oneshot::Sender<Tick>) {
+    pub fn start(&mut self, task: TaskId, upload: BackgroundTask, keeper: Arc<Keeper>, base: oneshot::Sender<Tick>) {
         self.errands.insert(task, upload);
+        self.keepers.insert(task, keeper);
         self.bases.insert(task, base);
+    }
+
+    /// The oldest checkpoint that any of them may read.
+    pub fn counts_on(&self) -> Option<Tick> {
+        self.keepers.values().filter_map(|keeper| keeper.counts_on()).min()
     }
 
     pub fn name_base(&mut self, task: TaskId, base: Tick) {
@@ -27,6 +37,7 @@ impl Uploads {
 
     pub fn cancel(&mut self, task: TaskId) {
         self.errands.remove(&task);
+        self.keepers.remove(&task);
         self.bases.remove(&task);
     }
 
@@ -39,6 +50,7 @@ impl Uploads {
 
     /// A slice of that writing. Returns whether there is more to do at once.
     pub fn maintain(&mut self) -> bool {
+        self.keepers.retain(|task, _| !self.errands[task].is_finished());
         let mut has_more = false;
         for (task, mut state) in std::mem::take(&mut self.writing) {
             has_more |= state.maintain().unwrap_or_else(|error| die(error));

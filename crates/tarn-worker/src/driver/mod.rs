@@ -17,6 +17,7 @@ use super::net::sent_log_files::{Archive, Request};
 use super::pacing::Pacing;
 use super::replica::broadcast_cache::BroadcastCaches;
 use super::replica::{Replica, Startup};
+use super::restore::keeper::Keeper;
 use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::schedule::{Scheduler, Work};
@@ -63,8 +64,6 @@ pub(crate) struct WorkerDriver {
     pub awaits_checkpoint: bool,
     /// Whether an operator has asked that the stopping point be read back from the store.
     pub is_verifying_stop: bool,
-    /// The last complete one.
-    pub checkpoint: Tick,
 }
 
 const NOT_STARTED: &str = "the task's stages could not be started";
@@ -91,14 +90,20 @@ impl WorkerDriver {
         SnapshotId { instance: self.assignment.instance, tick: cut, task: role.task }
     }
 
+    /// For a new replica. `checkpoint` is the last complete one.
+    fn keeper(&self, role: Role, checkpoint: Tick) -> Keeper {
+        let store = self.instance().checkpoints.of(role.task).clone();
+        Keeper::begin(&self.process, role, self.snapshot_id(role, checkpoint), store)
+    }
+
     /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied,
-    /// the rows that it had decoded, and the download of any files that it lacks.
+    /// the rows that it had decoded, and the keeper of any files that it lacks.
     fn end(&mut self, role: Role) -> Option<Replica> {
         let mut replica = self.replicas.remove(&role)?;
         replica.end_loan();
         self.process.snapshots.release_all(role.task);
         self.archive.request(Request::Retire(role));
-        let Replica { mut state, mut pending_changes, startup, cache, thin, _loading_state, .. } = replica;
+        let Replica { mut state, mut pending_changes, startup, cache, keeper, _loading_state, .. } = replica;
         if let Some(state) = state.as_mut().filter(|_| startup.is_running()) {
             // The frames that it has read ahead for are now its successor's, and nobody wants its changes.
             state.pass(usize::MAX);
@@ -106,7 +111,7 @@ impl WorkerDriver {
         }
         pending_changes.forget_incomplete();
         let cache = cache.or_else(|| startup.into_runner()?.into_cache());
-        Some(Replica { state, cache, thin, _loading_state, ..Replica::with(pending_changes) })
+        Some(Replica { state, cache, keeper, _loading_state, ..Replica::with(pending_changes) })
     }
 
     /// Whether the disks are keeping up with this task.

@@ -3,26 +3,16 @@
 use super::{NOT_STARTED, WorkerDriver};
 use crate::replica::Replica;
 use crate::restore::snapshot_copy::{self, Source};
-use crate::restore::thin_copy::ThinCopy;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Halt, Placement, Role, Tick, WorkerId};
 use tarn_runtime::threads::{BackgroundTask, die};
-use tarn_state::{Precedence, State};
+use tarn_state::Precedence;
 
 impl WorkerDriver {
     fn source(&self, standby: Role, worker: WorkerId, cut: Tick) -> Source {
-        let address = self.links.address(worker).expect("a primary is a member").to_owned();
+        let address = self.assignment.member(worker).expect("a primary is a member").address.clone();
         Source { worker, address, id: self.snapshot_id(standby, cut) }
-    }
-
-    fn thin_copy(&self, standby: Role, checkpoint: Tick) -> ThinCopy {
-        let store = self.instance().checkpoints.of(standby.task).clone();
-        ThinCopy::begin(&self.process, standby, self.snapshot_id(standby, checkpoint), store)
-    }
-
-    fn thin(&mut self, standby: Role) -> &ThinCopy {
-        self.replica(standby).thin.as_ref().expect("it has been made thin")
     }
 }
 
@@ -45,11 +35,13 @@ impl Replication for WorkerDriver {
         let mut replica = self.replicas.remove(&standby).expect("a promotable standby has its state");
         replica.end_loan();
         replica.stop_following();
+        replica.change_role(primary);
         self.replicas.insert(primary, replica);
     }
 
     fn demote(&mut self, primary: Role, standby: Role) {
-        let replica = self.end(primary).expect("a primary that trades has its state");
+        let mut replica = self.end(primary).expect("a primary that trades has its state");
+        replica.change_role(standby);
         self.replicas.insert(standby, replica);
     }
 
@@ -65,45 +57,42 @@ impl Replication for WorkerDriver {
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
-    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, thin_at: Option<Tick>) {
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, checkpoint: Tick, is_thin: bool) {
         // A task that is only being moved is protected meanwhile, and its next primary should have every file.
         let is_awaited = self.assignment.tasks[standby.task.index()].moving.is_none();
         let precedence = if is_awaited { Precedence::Awaited } else { Precedence::Yielding };
-        let is_urgent = is_awaited && self.checkpoint != Tick::ZERO;
-        let checkpoint = thin_at.or(is_urgent.then_some(self.checkpoint));
-        let checkpoint = checkpoint.map(|tick| (self.instance().checkpoints.of(standby.task).clone(), tick));
-        let thin = thin_at.map(|checkpoint| self.thin_copy(standby, checkpoint));
-        let joining = thin.as_ref().map(ThinCopy::joining);
+        let may_be_lazy = is_thin || is_awaited && checkpoint != Tick::ZERO;
+        let store = may_be_lazy.then(|| self.instance().checkpoints.of(standby.task).clone());
+        let keeper = self.keeper(standby, checkpoint);
+        let copying = (keeper.copying(is_thin), is_thin);
         let (source, (first_primary, is_replaced)) = (self.source(standby, from, cut), tokio::sync::oneshot::channel());
-        let copy =
-            snapshot_copy::copy(self.process.clone(), standby, source, precedence, checkpoint, joining, is_replaced);
+        let copy = snapshot_copy::copy(self.process.clone(), standby, source, precedence, store, copying, is_replaced);
         let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.transfers, copy));
         let cache = job.program.broadcast_cache(job.topology.locate(standby.task).0);
         self.replicas.insert(
             standby,
             Replica {
                 cache,
-                thin,
                 first_primary: Some(first_primary),
-                ..Replica::new(&self.process, standby, background, true)
+                ..Replica::new(&self.process, standby, keeper, background, true)
             },
         );
     }
 
     fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
-        // It would leave out the files that its parts have, though it is downloading only those that it needed before.
-        if self.replica(standby).thin.as_ref().is_some_and(ThinCopy::is_filling) {
-            return;
-        }
+        let keeper = self.replica(standby).keeper().holder();
         let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
         let follow = move |mark| {
-            Some(BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark)))
+            Some(BackgroundTask::start(
+                &process.bulk,
+                snapshot_copy::follow(process.clone(), standby, source, keeper, mark),
+            ))
         };
         self.replica(standby).follow_when_applied(Box::new(follow));
     }
 
     fn mark_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
-        let note = self.thin(standby).marker(checkpoint);
+        let note = self.replica(standby).keeper().marker(checkpoint);
         let follow = |mark| {
             note(mark);
             None
@@ -112,16 +101,16 @@ impl Replication for WorkerDriver {
     }
 
     fn follow_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
-        let thin = self.replica(standby).thin.take().unwrap_or_else(|| self.thin_copy(standby, checkpoint));
-        self.replica(standby).thin.insert(thin).follow(standby, checkpoint);
+        self.replica(standby).keeper().be_thin(checkpoint);
     }
 
     fn fill(&mut self, standby: Role) {
-        self.thin(standby).fill();
+        self.replica(standby).keeper().be_whole();
     }
 
     fn counts_on(&self) -> Option<Tick> {
-        self.replicas.values().filter_map(|replica| replica.thin.as_ref()?.counts_on()).min()
+        let of_replicas = self.replicas.values().filter_map(|replica| replica.keeper().counts_on());
+        of_replicas.chain(self.uploads.counts_on()).min()
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
@@ -145,11 +134,7 @@ impl Replication for WorkerDriver {
     }
 
     fn lacks_files(&self) -> bool {
-        let mut standbys = self.replicas.values().filter(|replica| !replica.startup.is_running());
-        let is_filling = self.replicas.values().any(|it| it.thin.as_ref().is_some_and(ThinCopy::is_filling));
-        is_filling
-            || self.process.lending.is_borrowing()
-            || standbys.any(|it| it.state.as_ref().is_some_and(State::is_warming))
+        self.replicas.values().any(Replica::is_incomplete)
     }
 
     fn lacks_room(&self) -> bool {

@@ -45,7 +45,7 @@ pub(crate) struct CoordinatorClient {
     /// Until when its reports ask for each new frontier, and how long that outlasts the need.
     awaits_frontier_until: Time,
     heartbeat_interval: Duration,
-    _errands: [BackgroundTask; 4],
+    _errands: Vec<BackgroundTask>,
     watching_brokers: Option<BackgroundTask>,
     watching_stores: Option<BackgroundTask>,
 }
@@ -85,7 +85,8 @@ struct Outbox {
 }
 
 impl CoordinatorClient {
-    pub fn start(process: Arc<Process>) -> Result<CoordinatorClient> {
+    /// One that speaks to nobody.
+    pub fn new(process: &Process) -> Result<CoordinatorClient> {
         let poll = Poll::new()?;
         // Heartbeats can begin before the event loop has, and a rollback places its tasks as soon as the last worker has spoken.
         let first = Report { orphaned: true, local: process.local.whole(), ..Report::default() };
@@ -98,7 +99,22 @@ impl CoordinatorClient {
             for_all: broadcast::Sender::new(16),
             hearings: Arc::default(),
         };
-        let (runtime, heartbeat_interval) = (threads::runtime("liaison")?, process.job.config().heartbeat_interval());
+        Ok(CoordinatorClient {
+            outbox,
+            poll,
+            events: Events::with_capacity(16),
+            awaits_frontier_until: Time::ZERO,
+            heartbeat_interval: process.job.config().heartbeat_interval(),
+            _errands: Vec::new(),
+            watching_brokers: None,
+            watching_stores: None,
+        })
+    }
+
+    pub fn start(process: Arc<Process>) -> Result<CoordinatorClient> {
+        let client = CoordinatorClient::new(&process)?;
+        let (runtime, outbox, heartbeat_interval) =
+            (threads::runtime("liaison")?, &client.outbox, client.heartbeat_interval);
         let finding = BackgroundTask::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
         let checking = BackgroundTask::start(&process.stores, keep_checking_stores(process.clone()));
         let report = outbox.report.clone();
@@ -109,16 +125,7 @@ impl CoordinatorClient {
             (move || report.lock().standing.tick, move |it| _ = for_all.send(FromWorker::Losses(it)));
         let measuring = BackgroundTask::start(&runtime, loss_meter::measure(heartbeat_interval, reported, tell));
         crate::health::watchdog::start(process, outbox.for_all.clone())?;
-        Ok(CoordinatorClient {
-            outbox,
-            poll,
-            events: Events::with_capacity(16),
-            awaits_frontier_until: Time::ZERO,
-            heartbeat_interval,
-            _errands: [finding, checking, holding, measuring],
-            watching_brokers: None,
-            watching_stores: None,
-        })
+        Ok(CoordinatorClient { _errands: vec![finding, checking, holding, measuring], ..client })
     }
 
     /// It is readable when any coordinator has said something.

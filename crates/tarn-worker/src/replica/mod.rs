@@ -13,7 +13,7 @@ use super::health::disk_space::DiskSpace;
 use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::ledger::pages::LedgerPages;
-use crate::restore::thin_copy::ThinCopy;
+use crate::restore::keeper::Keeper;
 use pending_changes::PendingChanges;
 use queries::Loan;
 use std::path::PathBuf;
@@ -52,8 +52,10 @@ pub(crate) struct Replica {
     pub coming_checkpoint: Option<ComingCheckpoint>,
     /// What fetches the files of the last checkpoint that a standby has reached.
     pub following: Option<BackgroundTask>,
-    /// If it is, or has been, a thin standby.
-    pub thin: Option<ThinCopy>,
+    /// That of the files which it lacks. An upload that outlives the replica holds it too.
+    pub keeper: Option<Arc<Keeper>>,
+    /// Whether changes have piled up while it was [cut off](State::is_cut_off), and it has yet to catch up.
+    pub is_excused: bool,
     /// Dropped when the primary that a standby began with is replaced.
     pub first_primary: Option<tokio::sync::oneshot::Sender<()>>,
     /// What it replays after a rollback.
@@ -88,12 +90,17 @@ pub(crate) fn state_dir(process: &Process, role: Role) -> PathBuf {
 }
 
 impl Replica {
-    pub fn new(process: &Process, role: Role, background: BackgroundTask, is_joining: bool) -> Replica {
+    pub fn new(process: &Process, role: Role, keeper: Keeper, background: BackgroundTask, is_joining: bool) -> Replica {
         process.list_disk();
         let memory_bytes =
             (process.job.usable_memory_bytes() / UNAPPLIED_MEMORY_DIVISOR).min(UNAPPLIED_MEMORY_BYTES_MAX);
         let pending_changes = PendingChanges::new(state_dir(process, role), memory_bytes as usize);
-        Replica { _loading_state: Some(background), is_joining, ..Replica::with(pending_changes) }
+        Replica {
+            keeper: Some(keeper.into()),
+            _loading_state: Some(background),
+            is_joining,
+            ..Replica::with(pending_changes)
+        }
     }
 
     /// One that has nothing else.
@@ -107,7 +114,8 @@ impl Replica {
             overdraft_bytes: 0,
             coming_checkpoint: None,
             following: None,
-            thin: None,
+            keeper: None,
+            is_excused: false,
             first_primary: None,
             ledger_pages: None,
             repairs: Repairs::default(),
@@ -119,6 +127,31 @@ impl Replica {
             is_catching_up: false,
             _loading_state: None,
         }
+    }
+
+    pub fn keeper(&self) -> &Arc<Keeper> {
+        self.keeper.as_ref().expect("a replica that has a role has a keeper")
+    }
+
+    /// Its state has been restored or copied.
+    pub fn load(&mut self, state: State) {
+        self.state = Some(state);
+        self.assert_files_are_kept();
+    }
+
+    pub fn change_role(&mut self, role: Role) {
+        self.keeper().change_role(role);
+        self.assert_files_are_kept();
+    }
+
+    fn assert_files_are_kept(&self) {
+        self.state.iter().for_each(|state| self.keeper().assert_has(state.tails().missing()));
+    }
+
+    /// Whether it is yet to get files or rows without which its task is not protected.
+    pub fn is_incomplete(&self) -> bool {
+        let is_warming = !self.startup.is_running() && self.state.as_ref().is_some_and(State::is_warming);
+        self.keeper().is_filling() || self.lacks_files() && !self.keeper().is_thin() || is_warming || self.is_excused
     }
 
     /// The code and the state of a primary that has started.
@@ -158,8 +191,9 @@ impl Replica {
         // One that has joined stops its primary's steps on a full disk, and then has only the rest of a cut to take.
         let has_no_room = if self.is_joining { disk.is_full() } else { disk.is_overdrawn() };
         (has_no_room && self.overdraft_bytes > OVERDRAFT_BYTES_MAX)
-            || self.pending_changes.overdue_bytes()
-                > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
+            || !self.is_excused
+                && self.pending_changes.overdue_bytes()
+                    > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
     }
 
     /// Whether its task can take no step until the disk has done more. A standby's wait counts only if it holds its primary back.
@@ -179,7 +213,8 @@ impl Replica {
 
     /// Whether there are changes that could be applied now.
     pub fn can_apply(&self) -> bool {
-        self.pending_changes.complete_bytes() > 0 && self.state.as_ref().is_some_and(|state| !state.is_congested())
+        let can_take = |state: &State| !state.is_congested() && !state.is_cut_off();
+        self.pending_changes.complete_bytes() > 0 && self.state.as_ref().is_some_and(can_take)
     }
 
     /// Whether steps, or a takeover that may come, are waiting for its upkeep.
@@ -225,6 +260,9 @@ impl Replica {
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
+        // It could not take over without the store anyway. So its changes wait on its disk, and do not hold its primary back.
+        self.is_excused = self.pending_changes.overdue_bytes() > OVERDUE_BYTES_MAX / 2
+            && (self.is_excused || self.state.as_ref().is_some_and(State::is_cut_off));
         self.follow_if_at_checkpoint();
         while self.can_apply() && Instant::now() < deadline {
             self.apply_one();
@@ -257,6 +295,7 @@ impl Replica {
     /// Puts its primary's files in the place of its own changes up to `mark`.
     pub fn follow(&mut self, mark: Mark, snapshot: Snapshot) {
         self.end_loan();
+        self.keeper().assert_has(snapshot.view().missing());
         self.state.as_mut().expect("it has been marked").follow(mark, snapshot);
     }
 

@@ -5,7 +5,8 @@ use crate::checkpoint::store_io::{off_the_loop, sort};
 use crate::inbox::Note;
 use crate::ledger::pages::LedgerPages;
 use crate::ledger::scans::Share;
-use crate::restore::lazy_copy::{LazyCopy, is_worthwhile};
+use crate::restore::keeper::Holder;
+use crate::restore::lazy_copy::{is_awaited, is_worthwhile};
 use crate::restore::salvage;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -15,19 +16,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Halt, Repairs, Role, TaskId, Tick};
+use tarn_protocol::{Halt, Repairs, Role, Tick};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
 use tarn_state::{Snapshot, SnapshotId, State, StoredPart, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
-/// `former` is the plan that made the checkpoint, if that was other code. A large task [starts](LazyCopy) before its files
-/// have come, and this ends only when they have.
+/// `former` is the plan that made the checkpoint, if that was other code. A large task starts before its files
+/// have come, and leaves them to its `keeper`.
 pub(crate) async fn restore(
     process: Arc<Process>,
     instance: Instance,
-    primary: Role,
+    (primary, keeper): (Role, Holder),
     id: SnapshotId,
     ledger: Option<Share>,
     repairs: Option<Repairs>,
@@ -35,10 +36,10 @@ pub(crate) async fn restore(
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
     let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
-    let restoring = process.stored_files.note_restore();
+    let _restoring = process.stored_files.note_restore();
     let ledger = OptionFuture::from(ledger.map(Share::pages)).map(Option::transpose);
     // Other code and a waiver may have to look at every row first.
-    let (may_be_lazy, mut lazy) = (replays && former.is_none(), None);
+    let keeper = (replays && former.is_none()).then_some(&keeper);
     let loaded = async {
         let of_lost = || salvage::siblings::state_of_lost(&process, &instance, primary, id, &repairs);
         if id.tick == Tick::ZERO {
@@ -49,7 +50,7 @@ pub(crate) async fn restore(
             return Ok((state, Some(salvage::part_anew(&process, &instance, id, &repairs, stages).await?)));
         }
         let may_be_given_up = repairs.lost_states.contains(&id.task);
-        match open(&process, &instance, id, &transfer, may_be_given_up, may_be_lazy.then_some(&mut lazy)).await {
+        match open(&process, &instance, id, &transfer, may_be_given_up, keeper).await {
             Err(_) if may_be_given_up => {
                 let part = read_part(&process, &instance, id).await?;
                 let (state, stages) = of_lost().await?;
@@ -68,13 +69,7 @@ pub(crate) async fn restore(
             ledger.into_iter().for_each(|ledger| process.inbox.post(Note::LedgerScanned(primary, Box::new(ledger))));
             process.inbox.done(Event::Restored { primary, part, pages });
         }
-        Err(reason) => return process.inbox.post(Note::Halt(primary, reason)),
-    }
-    drop((transfer, restoring));
-    if let Some(lazy) = lazy
-        && let Err(reason) = lazy.fill(&process, id).await
-    {
-        process.inbox.post(Note::Halt(primary, reason));
+        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
     }
 }
 
@@ -90,21 +85,24 @@ pub(crate) async fn load(
     fetch_and_open(process, id, &part, &snapshot, transfer, false).await
 }
 
-/// As [`load`], for an `heir` that has no other forebear. If the part that is shown to `reads_no_rows` allows it, the files may be left to a lazy copy.
+/// As [`load`], for an heir that has no other forebear. If the part that is shown to `reads_no_rows` allows it, the files may be left
+/// to the heir's `keeper`. They are then kept as the local copy `own`, and the part that has them is given too.
 pub(crate) async fn load_lazily(
     process: &Arc<Process>,
     instance: &Instance,
-    (heir, id): (TaskId, SnapshotId),
+    (id, own): (SnapshotId, SnapshotId),
+    keeper: &Holder,
     transfer: &Transfer,
     reads_no_rows: impl AsyncFnOnce(Bytes) -> bool,
-) -> Result<((State, Bytes), Option<LazyCopy>), Halt> {
+) -> Result<((State, Bytes), Option<Arc<StoredPart>>), Halt> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     if is_worthwhile(process, &snapshot, true, |file| part.stores(file))
         && reads_no_rows(download(process, id, "read a checkpoint", || part.meta()).await?).await
-        && let Some(lazy) = LazyCopy::begin(process, heir, &part, &snapshot, true)
-        && let Some(opened) = open_lazily(process, id, &part, &snapshot, &lazy, transfer).await?
+        && let Some(opened) = open_lazily(process, id, &part, &snapshot, keeper, transfer).await?
     {
-        return Ok((opened, Some(lazy)));
+        let local = process.local.clone();
+        off_the_loop(process, move || drop(local.keep(own, true, &snapshot))).await;
+        return Ok((opened, Some(part)));
     }
     Ok((fetch_and_open(process, id, &part, &snapshot, transfer, false).await?, None))
 }
@@ -138,7 +136,7 @@ async fn locate(
     Ok((part.into(), snapshot))
 }
 
-/// A task's own state as of a checkpoint, and its part. Given a place for a `lazy` copy, it may leave files to that.
+/// A task's own state as of a checkpoint, and its part. Given a `keeper`, it may leave files to that.
 ///
 /// One that `is_suspect` has every row read first. A state that starts cold would otherwise take its bad blocks into the
 /// waiver's checkpoint, and fail the job again.
@@ -148,7 +146,7 @@ async fn open(
     id: SnapshotId,
     transfer: &Transfer,
     is_suspect: bool,
-    lazy: Option<&mut Option<LazyCopy>>,
+    keeper: Option<&Holder>,
 ) -> Result<(State, Bytes), Halt> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     let keep = || {
@@ -156,11 +154,10 @@ async fn open(
         off_the_loop(process, move || drop(local.keep(id, true, &snapshot)))
     };
     keep().await;
-    if let Some(place) = lazy
-        && let Some(lazy) = LazyCopy::begin(process, id.task, &part, &snapshot, true)
-        && let Some(opened) = open_lazily(process, id, &part, &snapshot, &lazy, transfer).await?
+    if let Some(keeper) = keeper
+        && is_worthwhile(process, &snapshot, true, |file| part.stores(file))
+        && let Some(opened) = open_lazily(process, id, &part, &snapshot, keeper, transfer).await?
     {
-        *place = Some(lazy);
         return Ok(opened);
     }
     let opened = fetch_and_open(process, id, &part, &snapshot, transfer, is_suspect).await?;
@@ -173,14 +170,17 @@ async fn open(
 async fn open_lazily(
     process: &Arc<Process>,
     id: SnapshotId,
-    part: &StoredPart,
+    part: &Arc<StoredPart>,
     snapshot: &Snapshot,
-    lazy: &LazyCopy,
+    keeper: &Holder,
     transfer: &Transfer,
 ) -> Result<Option<(State, Bytes)>, Halt> {
+    if !keeper.hold(part, snapshot).await {
+        return Ok(None);
+    }
     tracing::info!("task {}'s checkpoint is not all on this disk, and it starts before the rest has come", id.task);
     let _tally = Tally(process, transfer);
-    let missing = |is_awaited| snapshot.view().missing().into_iter().filter(move |it| lazy.awaits(it) == is_awaited);
+    let missing = |awaited| snapshot.view().missing().into_iter().filter(move |it| is_awaited(part, it) == awaited);
     let opened = async {
         download(process, id, "download a checkpoint", || part.fetch(missing(true).collect(), transfer)).await?;
         let (local, pool, snapshot) = (process.local.clone(), process.pool.clone(), snapshot.clone());

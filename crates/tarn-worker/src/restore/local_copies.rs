@@ -94,8 +94,8 @@ impl LocalCopies {
     }
 
     /// For a process that is failing, perhaps because of a file that it has not checked. Blocks.
-    pub fn warn_successor(&self, reason: &str) {
-        if self.unchecked.load(Relaxed) > 0 || Error::tells_of_bad_block(reason) {
+    pub fn warn_successor(&self) {
+        if self.unchecked.load(Relaxed) > 0 || self.folder.has_met_damage() {
             let _ = File::create(self.dir.join(MARKER)).and_then(|_| File::open(&self.dir)?.sync_all());
         }
     }
@@ -120,6 +120,21 @@ impl LocalCopies {
         self.keep(id, is_primarys, snapshot).sync().unwrap_or_else(|error| die(error));
     }
 
+    /// As [`keep`](LocalCopies::keep), unless it has the same rows whole already, in other files. Blocks.
+    pub fn keep_coming(&self, id: SnapshotId, snapshot: &Snapshot) {
+        let has_whole = self.kept.lock().get(&id).is_some_and(|(_, is_whole)| *is_whole);
+        if !has_whole {
+            self.keep(id, false, snapshot);
+        }
+    }
+
+    /// Files of a task's copies have come since those were kept, and are to outlast a loss of power too. Blocks.
+    pub fn note_arrivals(&self, task: TaskId) {
+        let own = Vec::from_iter(self.kept.lock().values().map(|it| &it.0).filter(|it| it.id.task == task).cloned());
+        own.iter().try_for_each(LocalCopy::sync).unwrap_or_else(|error| die(error));
+        self.has_news.store(true, Relaxed);
+    }
+
     /// Discards those from before `checkpoint`, whatever they might spare. Gives the task and the files of each other. Blocks.
     pub fn keep_only_from(&self, checkpoint: Tick) -> Vec<(TaskId, Vec<Name>)> {
         let older = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| id.tick < checkpoint));
@@ -128,11 +143,6 @@ impl LocalCopies {
         self.folder.remove_released().unwrap_or_else(|error| die(Error::from(error)));
         let files = |copy: &LocalCopy| copy.snapshot.list().files().iter().map(|file| file.name).collect();
         self.kept.lock().values().map(|(copy, _)| (copy.id.task, files(copy))).collect()
-    }
-
-    /// The task's latest snapshot.
-    pub fn latest(&self, task: TaskId) -> Option<Snapshot> {
-        self.all_of(task).pop()
     }
 
     /// The task's snapshots, oldest first.
@@ -145,19 +155,39 @@ impl LocalCopies {
     /// means that the files match their checksums, or that the disk has failed. Blocks.
     pub fn open(&self, snapshot: &Snapshot, open: impl FnOnce() -> Result<State>) -> Result<Option<State>> {
         let here = Vec::from_iter(snapshot.view().segments().into_iter().filter(|file| file.is_here()));
-        let found = Vec::from_iter(here.iter().filter(|file| self.found.lock().contains(&file.info().name)).cloned());
+        let found = self.found_of(snapshot);
         if self.was_marked && self.discard_damaged(&found) {
             return Ok(None);
         }
         match open() {
             Err(_) if self.discard_damaged(&here) => Ok(None),
             opened => {
-                let in_use = Vec::from_iter(found.into_iter().filter(|it| self.found.lock().remove(&it.info().name)));
-                self.unchecked.fetch_add(in_use.len(), Relaxed);
-                self.to_check.lock().extend(in_use);
+                self.note_in_use(found);
                 opened.map(Some)
             }
         }
+    }
+
+    /// For a snapshot that a state is to switch to. Those of its files that are here afterwards are never discarded in silence,
+    /// so call it before asking which are missing. Blocks.
+    pub fn take_up(&self, snapshot: &Snapshot) {
+        let found = self.found_of(snapshot);
+        if self.was_marked {
+            self.discard_damaged(&found);
+        }
+        self.note_in_use(found);
+    }
+
+    /// Those that an earlier process left, and that no state uses yet.
+    fn found_of(&self, snapshot: &Snapshot) -> Vec<Arc<Segment>> {
+        let is_found = |file: &Arc<Segment>| file.is_here() && self.found.lock().contains(&file.info().name);
+        snapshot.view().segments().into_iter().filter(is_found).collect()
+    }
+
+    fn note_in_use(&self, found: Vec<Arc<Segment>>) {
+        let in_use = Vec::from_iter(found.into_iter().filter(|it| self.found.lock().remove(&it.info().name)));
+        self.unchecked.fetch_add(in_use.len(), Relaxed);
+        self.to_check.lock().extend(in_use);
     }
 
     /// Returns whether any was. Damage to a file that this process has written or checked is a failure of the disk.
@@ -330,7 +360,7 @@ mod tests {
         let is_here = |stored: &Snapshot| {
             let snapshot = Snapshot::open(&local.folder, &stored.list()).unwrap();
             local.keep(id, true, &snapshot);
-            assert_eq!(local.latest(id.task).unwrap().list(), stored.list());
+            assert_eq!(local.all_of(id.task).pop().unwrap().list(), stored.list());
             (snapshot.view().missing().is_empty(), !local.whole().is_empty())
         };
         assert_eq!(is_here(&left), (true, true));

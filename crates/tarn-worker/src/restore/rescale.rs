@@ -5,7 +5,7 @@
 
 use super::exchange::{Exchange, Put, READS_AT_ONCE};
 use super::heirs::first_id_since;
-use super::lazy_copy::LazyCopy;
+use super::keeper::Holder;
 use super::salvage::meta_of_lost;
 use super::salvage::siblings::{broadcast_stages, sound_sibling};
 use crate::Process;
@@ -39,6 +39,7 @@ struct Heir {
     process: Arc<Process>,
     instance: Instance,
     role: Role,
+    keeper: Holder,
     former: Plan,
     is_same_logic: bool,
     is_same_code: bool,
@@ -61,14 +62,13 @@ struct Inheritance {
 pub(crate) async fn inherit(
     process: Arc<Process>,
     instance: Instance,
-    role: Role,
+    (role, keeper): (Role, Holder),
     former_job: String,
     maker: Option<Version>,
     at: SnapshotId,
     repairs: Repairs,
 ) {
-    let (restoring, mut lazy) = (process.stored_files.note_restore(), None);
-    let id = first_id_since((at.instance, instance.generation), role.task);
+    let _restoring = process.stored_files.note_restore();
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;
@@ -83,6 +83,7 @@ pub(crate) async fn inherit(
             process: process.clone(),
             instance,
             role,
+            keeper,
             former,
             is_same_logic,
             is_same_code,
@@ -91,26 +92,21 @@ pub(crate) async fn inherit(
             repairs,
             part: Arc::default(),
         }
-        .gather(at, &mut lazy)
+        .gather(at)
         .await
     };
-    let halt = |reason| process.inbox.post(Note::Halt(role, reason_to_halt(&former_job, reason)));
     match work.await {
         Ok(Inheritance { state, meta }) => {
             process.inbox.post(Note::Loaded(role, Box::new(state)));
             process.inbox.done(Event::Inherited { primary: role, meta });
         }
-        Err(reason) => return halt(reason),
-    }
-    drop(restoring);
-    if let Some(lazy) = lazy {
-        lazy.fill(&process, id).await.unwrap_or_else(halt);
+        Err(reason) => process.inbox.post(Note::Halt(role, reason_to_halt(&former_job, reason))),
     }
 }
 
 impl Heir {
     /// Fetches what each forebear has left while the one before is sifted, on a thread of its own because stages cannot move.
-    async fn gather(self, checkpoint: SnapshotId, lazy: &mut Option<LazyCopy>) -> Result<Inheritance, Halt> {
+    async fn gather(self, checkpoint: SnapshotId) -> Result<Inheritance, Halt> {
         let (vertex, index) = self.process.job.topology.locate(self.role.task);
         let mut forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
         let is_lost = |task| self.repairs.lost_states.contains(&task) || self.repairs.lost_parts.contains(&task);
@@ -153,7 +149,7 @@ impl Heir {
             } else {
                 let (state, meta) = match dealt.remove(&forebear.task) {
                     Some(loaded) => loaded,
-                    None if self.is_sole(forebear, &forebears) => self.load_sole(forebear, checkpoint, lazy).await?,
+                    None if self.is_sole(forebear, &forebears) => self.load_sole(forebear, checkpoint).await?,
                     None => self.load(forebear, checkpoint).await?,
                 };
                 place.send((*forebear, state, meta, None));
@@ -225,15 +221,11 @@ impl Heir {
         all.len() == 1 && forebear.is_replaced && lost_states.is_empty() && lost_parts.is_empty() && !has_broadcast()
     }
 
-    /// As [`load`](Heir::load), but it may leave the files to a `lazy` copy.
-    async fn load_sole(
-        &self,
-        forebear: &Forebear,
-        checkpoint: SnapshotId,
-        lazy: &mut Option<LazyCopy>,
-    ) -> Result<(State, Bytes), Halt> {
+    /// As [`load`](Heir::load), but it may leave the files to the task's keeper.
+    async fn load_sole(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), Halt> {
         let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
-        let (heir, ids) = (self.clone(), (self.role.task, SnapshotId { task: forebear.task, ..checkpoint }));
+        let own = first_id_since((checkpoint.instance, self.instance.generation), self.role.task);
+        let (heir, ids) = (self.clone(), (SnapshotId { task: forebear.task, ..checkpoint }, own));
         let reads_no_rows = async move |part: Bytes| {
             let Ok(meta) = meta_at_rest(&part).and_then(|meta| open_meta(&meta)) else { return false };
             let judge = move || {
@@ -243,8 +235,9 @@ impl Heir {
             };
             tokio::task::spawn_blocking(judge).await.unwrap_or_else(|panic| die(panic))
         };
-        let ((state, part), copy) = load_lazily(&self.process, &self.instance, ids, &transfer, reads_no_rows).await?;
-        *lazy = copy.inspect(|copy| _ = self.part.set(copy.part.clone()));
+        let ((state, part), held) =
+            load_lazily(&self.process, &self.instance, ids, &self.keeper, &transfer, reads_no_rows).await?;
+        held.into_iter().for_each(|held| _ = self.part.set(held));
         Ok((state, meta_at_rest(&part)?))
     }
 

@@ -4,31 +4,30 @@
 //! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it. One whose worker has an
 //! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
-use super::Checkpointed;
-use super::lazy_copy::{self, LazyCopy};
+use super::keeper::{Copying, Holder};
+use super::lazy_copy;
 use super::loading::Tally;
-use super::thin_copy::Joining;
 use crate::Process;
 use crate::inbox::Note;
 use anyhow::{Context, Result};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_connectors::retry::Backoff;
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
 use tarn_runtime::net::{self, Purpose};
 use tarn_runtime::status::Work;
-use tarn_runtime::threads::{BackgroundTask, die};
+use tarn_runtime::threads::{BackgroundTask, die, run_on};
 use tarn_state::{
-    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Precedence, Segment, Snapshot, SnapshotId,
-    State, StoredPart, Transfer,
+    Checkpoints, Chore, Error, Fetch, Mark, PendingSnapshot, Pool, Precedence, Segment, Snapshot, SnapshotId, State,
+    StoredPart, Transfer,
 };
 
 /// A copy that stands still for this long starts again.
@@ -47,8 +46,6 @@ pub(crate) struct Snapshots {
     kept: Mutex<HashMap<(TaskId, Tick), Kept>>,
     /// That of each primary's latest checkpoint, for its standbys to follow.
     checkpoints: Mutex<HashMap<TaskId, (Tick, Kept)>>,
-    /// Those that new standbys are fetching.
-    serving: Mutex<Vec<(TaskId, Weak<Snapshot>)>>,
     bytes_per_second: f64,
     /// When the bytes so far will have been paid for.
     paid_at: Mutex<Instant>,
@@ -58,9 +55,9 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn new(bytes_per_second: u64) -> Snapshots {
-        let (kept, checkpoints, serving, copied_bytes, followed_bytes) = Default::default();
+        let (kept, checkpoints, copied_bytes, followed_bytes) = Default::default();
         let (bytes_per_second, paid_at) = (bytes_per_second as f64, Instant::now().into());
-        Snapshots { kept, checkpoints, serving, bytes_per_second, paid_at, copied_bytes, followed_bytes }
+        Snapshots { kept, checkpoints, bytes_per_second, paid_at, copied_bytes, followed_bytes }
     }
 
     pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
@@ -83,14 +80,6 @@ impl Snapshots {
     pub fn release_all(&self, task: TaskId) {
         self.kept.lock().retain(|(own, _), _| *own != task);
         self.checkpoints.lock().remove(&task);
-    }
-
-    /// The files that a task's new standbys are fetching, and may count on the object store for meanwhile.
-    pub fn files_in_transit(&self, task: TaskId) -> Vec<Name> {
-        let mut serving = self.serving.lock();
-        serving.retain(|(_, snapshot)| snapshot.strong_count() > 0);
-        let own = serving.iter().filter(|(own, _)| *own == task).filter_map(|(_, snapshot)| snapshot.upgrade());
-        own.flat_map(|snapshot| snapshot.view().segments()).map(|file| file.info().name).collect()
     }
 
     fn pay(&self, chore: Chore, bytes: usize) {
@@ -133,8 +122,7 @@ fn chore_of(is_new: bool) -> Chore {
 pub(crate) async fn serve(process: Arc<Process>, stream: Socket, id: SnapshotId, is_new: bool) -> Result<()> {
     let (SnapshotId { task, tick: cut, .. }, chore) = (id, chore_of(is_new));
     let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
-    let (snapshot, stream, pool) = (Arc::new(unless_disk(kept.await)?), blocking(stream)?, process.pool.clone());
-    process.snapshots.serving.lock().extend(is_new.then(|| (task, Arc::downgrade(&snapshot))));
+    let (snapshot, stream, pool) = (unless_disk(kept.await)?, blocking(stream)?, process.pool.clone());
     let send = move || {
         let mut stream = Paced(&process.snapshots, chore, stream);
         unless_disk(process.pool.slack().run(chore, || snapshot.serve(&mut stream)))?;
@@ -157,65 +145,63 @@ pub(crate) struct Source {
 
 /// Gives a new standby its state. It tries until it succeeds or is dropped.
 ///
-/// A standby that is awaited may start cold. Given a complete `checkpoint`, it may start without that one's files. Those then
-/// come from the store if the primary fails, or `is_replaced`. A `thin` one leaves them there.
+/// A standby that is awaited may start cold. Given a `store`, it may start without the files that the last complete checkpoint has.
+/// Its keeper gets those if the primary fails, or `is_replaced`. One that `is_thin` does without them.
 pub(crate) async fn copy(
     process: Arc<Process>,
     standby: Role,
     source: Source,
     precedence: Precedence,
-    checkpoint: Option<(Checkpoints, Tick)>,
-    thin: Option<Joining>,
+    store: Option<Checkpoints>,
+    (copying, is_thin): (Copying, bool),
     is_replaced: impl Future,
 ) {
-    let (mut backoff, started) = (Backoff::new("copy a task's state from its primary"), Arc::new(Mutex::new(None)));
-    let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
+    let (mut backoff, has_started) =
+        (Backoff::new("copy a task's state from its primary"), Arc::<AtomicBool>::default());
+    let (starting, has_copy) = (has_started.clone(), !process.local.all_of(standby.task).is_empty());
     let first_mark = Arc::new(Mutex::new(None));
-    let marking = first_mark.clone();
+    let (marking, keeper) = (first_mark.clone(), copying.0.clone());
     let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
         let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
         fetch.precedence = precedence;
         // The object store may not keep the runs that a short way has.
-        let checkpoint = checkpoint.filter(|_| !fetch.is_shortened());
-        let is_lazy = thin.is_some() || lazy_copy::is_worthwhile(process, fetch.snapshot(), false, |_| true);
-        let part = checkpoint.filter(|_| is_lazy).and_then(|it| read_part(process, standby.task, it, fetch.snapshot()));
-        if let Some(thin) = &thin {
-            part.iter().for_each(|part| thin.hold(process, part, fetch.snapshot()));
-            take_awaited(process, &mut fetch, part.as_ref(), &transfer)?;
-            process.inbox.post(Note::Loaded(standby, Box::new(open(process, fetch.snapshot(), opener)?)));
-            thin.end();
-            return Ok(fetch.end());
-        }
-        let lazy = part.and_then(|part| LazyCopy::begin(process, standby.task, &part, fetch.snapshot(), false));
-        take_awaited(process, &mut fetch, lazy.as_ref().map(|it| &it.part), &transfer)?;
+        let store = store.filter(|_| !fetch.is_shortened());
+        let is_lazy = |snapshot: &Snapshot, part: Option<&StoredPart>| {
+            is_thin || lazy_copy::is_worthwhile(process, snapshot, false, |file| part.is_none_or(|it| it.stores(file)))
+        };
+        let hold = |store| hold_part(process, standby.task, store, &keeper, fetch.snapshot(), is_lazy);
+        let part = store.filter(|_| is_lazy(fetch.snapshot(), None)).and_then(hold);
+        take_awaited(process, &mut fetch, part.as_ref(), &transfer)?;
         let mut state = open(process, fetch.snapshot(), opener)?;
-        *marking.lock() = fetch.is_shortened().then(|| state.mark());
-        process.counters.returned_standbys.add(has_copy.into());
-        process.counters.lazy_starts.add(lazy.is_some().into());
-        *lazily_started.lock() = lazy;
+        *marking.lock() = (fetch.is_shortened() && !is_thin).then(|| state.mark());
+        starting.store(true, Relaxed);
         process.inbox.post(Note::Loaded(standby, Box::new(state)));
-        fetch.precedence = Precedence::Yielding;
-        fetch.take(|_| true, &transfer)?;
+        if !is_thin {
+            process.counters.returned_standbys.add(has_copy.into());
+            process.counters.lazy_starts.add(part.is_some().into());
+            drop(part);
+            fetch.precedence = Precedence::Yielding;
+            fetch.take(|_| true, &transfer)?;
+        }
         Ok(fetch.end())
     };
-    let from_primary = async {
+    let keeper = copying.0.clone();
+    let from_primary = async move {
         while let Err(error) = fetch_by(&process, &source, true, receive.clone()).await {
-            if started.lock().is_some() {
+            if has_started.load(Relaxed) {
                 return;
             }
             backoff.wait(error).await;
         }
+        drop(copying);
         // It protects its task already. But as a primary it would compact its old files again, and upload the outcome again.
         let first_mark = first_mark.lock().take();
         if let Some(mark) = first_mark {
-            follow(process.clone(), standby, source.clone(), mark).await;
+            follow(process.clone(), standby, source.clone(), keeper, mark).await;
         }
     };
     tokio::select! { () = from_primary => {}, _ = is_replaced => {} }
-    let Some(lazy) = started.lock().take() else { return };
-    // The task may have other copies that are whole, so this is no reason to stop the job.
-    lazy.fill(&process, source.id).await.unwrap_or_else(|reason| die(reason));
 }
 
 /// Takes the files that a standby cannot start without: all of them, unless a `part` stands in for some. Blocks.
@@ -247,35 +233,41 @@ async fn help(process: Arc<Process>, part: Arc<StoredPart>, files: Vec<Arc<Segme
     let _ = downloads.buffer_unordered(HELPING_FILES_MAX).try_collect::<()>().await;
 }
 
-/// Blocks, but only briefly if the store is away.
-fn read_part(
+/// Has the `keeper` hold the task's part of the last complete checkpoint, if that `is_of_use` to the snapshot. Blocks, but only
+/// briefly if the store is away.
+fn hold_part(
     process: &Process,
     task: TaskId,
-    (store, mut tick): (Checkpoints, Tick),
+    store: Checkpoints,
+    keeper: &Holder,
     snapshot: &Snapshot,
+    is_of_use: impl Fn(&Snapshot, Option<&StoredPart>) -> bool,
 ) -> Option<Arc<StoredPart>> {
     let (seconds, (least, most)) =
         (snapshot.size_bytes() as f64 / process.snapshots.bytes_per_second, STORE_PATIENCE_SECONDS);
     let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
-    let read = async {
-        let mut completed = process.checkpointed.subscribe();
+    let mut completed = process.checkpointed.subscribe();
+    let read = async move {
         // In a stopping point, the same number may be another task's. The job's first checkpoint is on its way.
-        let is_own = |it: &Checkpointed| it.complete.epoch >= it.reshaped;
-        if tick.epoch < completed.borrow().reshaped {
-            tick = completed.wait_for(is_own).await.ok()?.complete;
-        }
+        let mut tick = completed.wait_for(|it| !it.is_former(it.complete)).await.ok()?.complete;
         loop {
-            match store.part(task, tick).await {
-                Ok(part) => return Some(Arc::new(part)),
-                // A later one may have completed while the snapshot was being written, and this one been pruned.
-                Err(Error::Checkpoint { .. }) => {
-                    tick = completed.wait_for(|it| it.complete > tick).await.ok()?.complete
-                }
-                Err(_) => return None,
-            }
+            // A later one may complete at any moment, and this one then be pruned.
+            let later = completed.wait_for(move |it| it.complete > tick).map(|it| it.map(|it| it.complete));
+            tokio::pin!(later);
+            tick = tokio::select! {
+                biased;
+                later = &mut later => later.ok()?,
+                part = store.part(task, tick) => match part {
+                    Ok(part) => return Some(Arc::new(part)),
+                    Err(Error::Checkpoint { .. }) => later.await.ok()?,
+                    Err(_) => return None,
+                },
+            };
         }
     };
-    process.transfers.block_on(async { tokio::time::timeout(patience, read).await.ok()? })
+    let read = run_on(&process.transfers, async move { tokio::time::timeout(patience, read).await.ok()? });
+    let part = process.transfers.block_on(read).filter(|part| is_of_use(snapshot, Some(part)))?;
+    process.transfers.block_on(keeper.hold(&part, snapshot)).then_some(part)
 }
 
 fn open(
@@ -292,10 +284,12 @@ fn open(
 }
 
 /// Moves a standby on to its primary's files. If that fails, it goes on with its own changes until the next checkpoint.
-pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, mark: Mark) {
+pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, keeper: Holder, mark: Mark) {
     let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
-        // A lazy copy is fetching the others already.
-        fetch.take(|file| !process.stored_files.has(file), &Transfer::default())?;
+        process.local.take_up(fetch.snapshot());
+        let unkept = process.transfers.block_on(keeper.unkept(fetch.snapshot()));
+        let unkept = HashSet::<_>::from_iter(unkept.iter().map(|file| file.info().name));
+        fetch.take(|file| unkept.contains(&file.info().name), &Transfer::default())?;
         process.inbox.post(Note::Followed(standby, mark, fetch.snapshot().clone()));
         Ok(fetch.end())
     };
@@ -320,7 +314,7 @@ async fn fetch_by(
         if is_new {
             fetch.shorten(&owned.local.all_of(id.task))?;
         }
-        owned.local.keep(id, false, fetch.snapshot());
+        owned.local.keep_coming(id, fetch.snapshot());
         receive(&owned, fetch).map(|snapshot| owned.local.keep_durably(id, false, &snapshot))
     };
     Ok(process.pool.run_copy(move || unless_disk(slack.run(chore_of(is_new), work))).await?)

@@ -1,11 +1,10 @@
-//! Rule 6: what a complete checkpoint has made needless is removed, but not while a thin standby counts on it.
+//! Rule 6: what a complete checkpoint has made needless is removed, but not while a replica that lacks files counts on it.
 //!
-//! A worker with a thin standby reports the oldest checkpoint whose objects it uses, or may come to use. That never falls, so a report
-//! of this epoch is safe however old it is. A worker that is given a thin standby later starts from a later record than this one.
+//! A worker reports the oldest checkpoint whose objects it uses, or may come to use. That never falls, so a report of this epoch is
+//! safe however old it is. A worker that is given a replica later, or has one made thin, starts from a later record than this one.
 
 use crate::coordinator::{Action, Coordinator};
 use crate::{Safeguard, Tick};
-use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub(crate) struct Tidying {
@@ -18,26 +17,56 @@ impl Coordinator {
     pub(crate) fn tidy(&mut self) {
         let Some(checkpoint) = self.tidying.is_due.then(|| self.oldest_checkpoint_in_use()).flatten() else { return };
         self.tidying.is_due = checkpoint < self.record.progress.checkpoint;
-        if checkpoint > self.tidying.done_before {
+        // A stopping point may have more tasks than this job, and pruning would not see what those name.
+        if checkpoint > self.tidying.done_before && checkpoint.epoch >= self.record.assignment.reshaped {
             self.tidying.done_before = checkpoint;
             let mark = self.ticker.take_mark_before(checkpoint);
             self.actions.push_back(Action::Tidy { checkpoint, mark });
         }
     }
 
-    /// `None` until every member that may use an older one has said which.
+    /// Whether a task that went on from a stopping point has yet to read some of its files. Until it has, one of those may turn out
+    /// to be lost, and only the former workers' disks to have it.
+    pub fn is_reading_stopping_point(&self) -> bool {
+        let assignment = &self.record.assignment;
+        let mut reports = self.contacts.all().filter(|(member, _)| assignment.member(member.id).is_some());
+        self.record.progress.checkpoint.epoch >= assignment.reshaped
+            && reports.any(|(_, it)| it.counts_on.is_some_and(|at| at != Tick::ZERO && at.epoch < assignment.reshaped))
+    }
+
+    /// `None` until every member has said whether it uses an older one than the last.
     fn oldest_checkpoint_in_use(&self) -> Option<Tick> {
-        let (assignment, mut oldest) = (&self.record.assignment, self.record.progress.checkpoint);
-        let seats = assignment.tasks.iter().flat_map(|placement| &placement.standbys);
-        let holders = BTreeSet::from_iter(seats.filter(|seat| seat.is_thin).map(|seat| seat.worker));
-        for member in assignment.members.iter().filter(|_| self.config.keeps(Safeguard::SpareThin)) {
-            // A thin standby that has been promoted, or made whole, goes on using its checkpoint until it has its files.
-            let last = self.contacts.get(member.id).and_then(|contact| contact.report.as_ref());
-            let may_use = last.map_or(self.config.thin_from_bytes.is_some(), |report| report.counts_on.is_some());
-            if may_use || holders.contains(&member.id) {
-                oldest = oldest.min(self.contacts.report(member.id, assignment.epoch)?.counts_on?);
-            }
+        let (assignment, last) = (&self.record.assignment, self.record.progress.checkpoint);
+        let mut members = assignment.members.iter().filter(|_| self.config.keeps(Safeguard::SpareThin));
+        members.try_fold(last, |oldest, member| {
+            Some(oldest.min(self.contacts.report(member.id, assignment.epoch)?.counts_on.unwrap_or(last)))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Report;
+    use crate::{Assignment, Config, CoordinatorId, Epoch, Member, Record, Time, Topology, Vertex, WorkerId};
+
+    /// state-506.
+    #[test]
+    fn a_stopping_point_that_is_still_being_read_is_shown_and_nothing_is_pruned() {
+        let (me, worker) = (CoordinatorId(1), Member { id: WorkerId(7), ..Member::default() });
+        let topology = Topology::new(vec![Vertex { parallelism: 1, upstreams: Vec::new(), sink: true }]);
+        let (mut leader, epoch) = (Coordinator::new(me, String::new(), Config::default(), topology), Epoch(5));
+        let members = vec![worker.clone()];
+        let assignment = Assignment { epoch, reshaped: epoch, leader: me, members, ..Assignment::default() };
+        let mut record = Record { version: 50, assignment: assignment.into(), ..Record::default() };
+        let [stopping_point, first] = [Epoch(4), epoch].map(|epoch| Tick { epoch, span: 1, beat: 0 });
+        record.progress.checkpoint = first;
+        leader.on_store(Time::ZERO, Some(record));
+        leader.tidying.is_due = true;
+        for (counts_on, pruned) in [(Some(stopping_point), Tick::ZERO), (None, first)] {
+            leader.on_report(Time::ZERO, &worker, Report { epoch, leader: me, counts_on, ..Report::default() });
+            leader.tidy();
+            assert_eq!((leader.is_reading_stopping_point(), leader.tidying.done_before), (counts_on.is_some(), pruned));
         }
-        Some(oldest)
     }
 }

@@ -52,6 +52,8 @@ pub(crate) struct Replica {
     following: Option<(Tick, Rows)>,
     /// Until it has all its files, if it is or was a thin standby.
     thin: Option<thin::Thin>,
+    /// The checkpoint that a new standby may read, until it has its files.
+    joins_at: Option<Tick>,
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
     ledger_pages: Vec<Vec<Bytes>>,
@@ -215,7 +217,7 @@ impl SimDriver<'_> {
                 self.world.note(if has_any { Moment::KeptFiles } else { Moment::CopiedWhole }, Some(standby.task));
                 *self.world.traffic.whole_copies.entry(self.me).or_default() += usize::from(!has_any);
                 let replica = self.replica(standby);
-                replica.rows = Some(files.rows());
+                (replica.rows, replica.joins_at) = (Some(files.rows()), None);
                 std::mem::take(&mut replica.pending_changes).iter().for_each(|chunk| replica.apply(chunk));
                 self.take_files(standby, cut, files, false);
                 Some(Event::CaughtUp(standby))

@@ -37,9 +37,11 @@ impl Replication for SimDriver<'_> {
         if is_due { self.stages(primary).take_changes(true) } else { Vec::new() }
     }
 
-    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, thin_at: Option<Tick>) {
-        self.begin(standby, Replica::default());
-        thin_at.into_iter().for_each(|checkpoint| _ = self.thin_of(standby, checkpoint));
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, checkpoint: Tick, is_thin: bool) {
+        self.begin(standby, Replica { joins_at: Some(checkpoint), ..Replica::default() });
+        if is_thin {
+            self.thin_of(standby, checkpoint);
+        }
         self.later(node_of(from), Cargo::Fetch(standby, cut));
     }
 
@@ -68,7 +70,7 @@ impl Replication for SimDriver<'_> {
     }
 
     fn counts_on(&self) -> Option<Tick> {
-        self.replicas.values().filter_map(|replica| Some(replica.thin.as_ref()?.counts_on)).min()
+        self.replicas.values().filter_map(Replica::counts_on).min()
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {

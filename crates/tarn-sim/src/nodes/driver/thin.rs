@@ -1,6 +1,6 @@
 //! A thin standby. The simulator keeps its rows all the same, in order to check them against the checkpoints that it follows.
 
-use super::SimDriver;
+use super::{Replica, SimDriver};
 use crate::job::Rows;
 use crate::nodes::files::Files;
 use crate::world::Call;
@@ -14,6 +14,12 @@ pub(super) struct Thin {
     /// Its rows at the cuts of checkpoints that may be complete.
     pub marks: BTreeMap<Tick, Rows>,
     pub is_filling: bool,
+}
+
+impl Replica {
+    pub(super) fn counts_on(&self) -> Option<Tick> {
+        self.thin.iter().map(|thin| thin.counts_on).chain(self.joins_at).min()
+    }
 }
 
 impl SimDriver<'_> {
@@ -58,8 +64,7 @@ impl SimDriver<'_> {
             placement.is_some_and(|placement| placement.primary == me) && stores.record.assignment.is_primary(*role)
                 || seat.is_some_and(|it| it.since == role.since)
         };
-        let mut uses =
-            self.replicas.iter().filter_map(|(role, replica)| Some((role, replica.thin.as_ref()?.counts_on)));
+        let mut uses = self.replicas.iter().filter_map(|(role, replica)| Some((role, replica.counts_on()?)));
         if let Some((role, checkpoint)) =
             uses.find(|(role, checkpoint)| *checkpoint < stores.pruned && is_current(role))
         {
