@@ -35,7 +35,7 @@ That replaces two downloaders, and the reservation of objects in a primary's par
 | A shortened copy's whole list was replaced by a partial one | The whole one stays until the other has come |
 
 **Where the plan was wrong.** It had a lazy replica count on its first checkpoint until its download ends. That would stop pruning for the whole job for minutes after each failure. So a keeper moves on to each new checkpoint, and downloads at once the files that this lacks.
-Only an heir stays, since that tells the leader that the stopping point is still being read. The leader never prunes for a stopping point, which may have more tasks than the job.
+The leader never prunes for a stopping point, which may have more tasks than the job.
 The plan also left out that an upload outlives its primary, and that its proof may have to read missing files. So an upload holds the keeper too.
 
 ## Blame

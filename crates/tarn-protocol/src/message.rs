@@ -231,9 +231,11 @@ pub struct Report {
     pub caught_up: Vec<Role>,
     /// The tasks of which it has files but no replica, which would spare a new standby there some of the copying.
     pub spare_copies: Vec<TaskId>,
-    /// Some of its replicas have yet to get all their files, and could take no step until then.
+    /// Some of its replicas have yet to get all their files.
     pub lacks_files: bool,
-    /// If it has a thin standby, or a replica that was one and still lacks files: the oldest checkpoint that it may read.
+    /// One of those is a primary that was restored, and so has yet to find out whether all its objects are sound.
+    pub is_reading_checkpoint: bool,
+    /// If it has a replica that lacks files, or a standby that may come to: the oldest checkpoint that it may read.
     pub counts_on: Option<Tick>,
     /// The snapshots that its disk has, which a rollback need not download.
     pub local: Vec<LocalCopies>,

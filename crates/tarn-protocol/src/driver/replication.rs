@@ -64,6 +64,9 @@ pub trait Replication {
 
     /// Whether a replica that is not thin has joined without some of its files, and has yet to get them, or to load those whose rows fit in memory.
     fn lacks_files(&self) -> bool;
+
+    /// Whether one of those is a primary that has been restored, or has inherited its state.
+    fn is_reading_checkpoint(&self) -> bool;
 }
 
 /// The driver's share of a cut.

@@ -66,6 +66,7 @@ pub struct Worker {
     /// What the driver said at the last poll.
     archive_needs_cut: bool,
     lacks_files: bool,
+    is_reading_checkpoint: bool,
     counts_on: Option<Tick>,
     disk: DiskWait,
     /// How late its primaries are, and the tick that it reported and the time when it measured that.
@@ -111,6 +112,7 @@ impl Worker {
             leavers: BTreeSet::new(),
             archive_needs_cut: false,
             lacks_files: false,
+            is_reading_checkpoint: false,
             counts_on: None,
             disk: DiskWait::default(),
             lag: Lag::default(),
@@ -331,6 +333,7 @@ impl Worker {
         self.shared.has_full_logs = self.has_full_logs();
         self.archive_needs_cut = driver.archive_needs_cut();
         (self.lacks_files, self.counts_on) = (driver.lacks_files(), driver.counts_on());
+        self.is_reading_checkpoint = self.lacks_files && driver.is_reading_checkpoint();
         let mut busy = false;
         for task in self.turns.start_round(self.roles.0.keys().copied()) {
             if let Some(RoleState::Primary(primary)) = self.roles.0.get_mut(&task) {
@@ -387,6 +390,7 @@ impl Worker {
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
             spare_copies: self.spare_copies(),
             lacks_files: self.lacks_files,
+            is_reading_checkpoint: self.is_reading_checkpoint,
             counts_on: self.counts_on,
             local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),

@@ -137,6 +137,10 @@ impl Replication for WorkerDriver {
         self.replicas.values().any(Replica::is_incomplete)
     }
 
+    fn is_reading_checkpoint(&self) -> bool {
+        self.replicas.values().any(|replica| replica.keeper().is_filling_for_restore())
+    }
+
     fn lacks_room(&self) -> bool {
         self.lacks_room
     }

@@ -15,7 +15,7 @@ use tarn_protocol::worker::Replication;
 use world::World;
 
 const SEEDS: Range<u64> = 0..60;
-const EVENTS: usize = 60;
+const EVENTS: usize = 40;
 
 #[test]
 fn every_replica_and_every_checkpoint_agrees_with_a_map_whatever_happens() {

@@ -31,7 +31,6 @@ pub struct Node {
     pub line: watch::Sender<Line>,
     /// It never answers.
     _control_store: std::net::TcpListener,
-    _dir: tempfile::TempDir,
 }
 
 impl Node {
@@ -42,8 +41,9 @@ impl Node {
     }
 
     fn new(id: u64) -> anyhow::Result<Node> {
-        let (dir, control_store) = (tempfile::tempdir()?, std::net::TcpListener::bind("127.0.0.1:0")?);
-        let (path, local) = (dir.path().display(), control_store.local_addr()?);
+        // A worker's threads last as long as the process, and would end that if their folder went. Each seed removes its files.
+        let (dir, control_store) = (tempfile::tempdir()?.keep(), std::net::TcpListener::bind("127.0.0.1:0")?);
+        let (path, local) = (dir.display(), control_store.local_addr()?);
         // At this rate, a replica that lacks 20 kB starts without them.
         let flags = format!("tarn --dir={path} --checkpoints={path}/unused --local={local} --rebuild-rate=10KiB/s");
         let runtime = threads::runtime("stores")?;
@@ -55,14 +55,14 @@ impl Node {
         let (name, address) = (format!("worker-{id}"), front.local_addr()?.to_string());
         let me = Member { id: WorkerId(id), host: name.clone(), name, address, ..Member::default() };
         let (models, runtimes) = (models::Library::new(&job)?, [runtime.clone(), runtime.clone(), runtime.clone()]);
-        let (process, notes) = Process::new(job, me, Clock::start(), dir.path().into(), models, runtimes)?;
+        let (process, notes) = Process::new(job, me, Clock::start(), dir, models, runtimes)?;
         let process =
             Process { pool: Pool::new(MEMORY_BYTES)?, snapshots: Snapshots::new(u64::MAX), ..process }.share();
         let line = watch::Sender::new(Line { bytes_max: usize::MAX, severed: 0 });
         runtime.spawn(gates::relay(front, back.local_addr()?, line.clone()));
         runtime.spawn(net::listener::serve(process.clone(), back));
         let driver = event_loop::driver(&process, notes, CoordinatorClient::new(&process)?)?;
-        Ok(Node { driver, bucket: Default::default(), line, _control_store: control_store, _dir: dir })
+        Ok(Node { driver, bucket: Default::default(), line, _control_store: control_store })
     }
 
     pub fn process(&self) -> &Arc<Process> {
@@ -83,9 +83,8 @@ impl Node {
         self.process().checkpointed.send_replace(Checkpointed::of(record));
     }
 
-    pub fn open_gates(&self) {
+    pub fn open_bucket(&self) {
         self.bucket.send_modify(|held| *held = Held { all: held.all, ..Held::default() });
-        self.line.send_modify(|line| line.bytes_max = usize::MAX);
     }
 
     /// Does a round's share of the work on state. Gives the checkpoint whose upload has ended, if one has.

@@ -15,7 +15,7 @@ use tarn_state::{Checkpoints, Chore, Folder, Pool, State};
 
 const TASK: TaskId = TaskId(0);
 const KEYS: u16 = 400;
-/// A wait opens every gate after this many rounds, since one may be what it waits for.
+/// After this many rounds a wait lets the primary and the uploader read the bucket, since that may be what it waits for.
 const GATED_ROUNDS_MAX: usize = 150;
 const STUCK_AFTER: Duration = Duration::from_secs(120);
 
@@ -85,32 +85,64 @@ impl<'a> World<'a> {
 
     pub fn take_event(&mut self) {
         let (place, other) = (self.random.usize(..3), (self.primary + self.random.usize(1..3)) % 3);
-        let (count, choice) = (self.random.usize(1..40), self.random.usize(..100));
-        let keys = Vec::from_iter((0..count).map(|_| self.random.u16(..KEYS)));
-        match choice {
-            0..12 => self.step(keys, poke),
-            12..18 => self.step(keys, resize),
-            18..24 => self.step(keys, fill),
-            24..26 => self.step(keys, |_, value| value.clear()),
-            26..32 => _ = self.cut(),
-            32..38 => self.begin_checkpoint(),
-            38..52 => self.complete_a_checkpoint(),
-            52..66 if self.seats[other].is_none() => {
-                self.set_gates(other);
-                self.join(other, choice < 55 && self.record.progress.checkpoint != Tick::ZERO);
+        let has_checkpoint = self.record.progress.checkpoint != Tick::ZERO;
+        match self.random.usize(..100) {
+            0..15 => self.take_steps(),
+            15..19 => _ = self.cut(),
+            19..23 => self.begin_checkpoint(),
+            23..35 => self.pass_a_checkpoint(),
+            35..60 if self.seats[other].is_none() => {
+                let is_thin = has_checkpoint && self.random.u8(..5) == 0;
+                self.held_up(other, |world| world.join(other, is_thin));
             }
-            52..66 => self.linger(count * 3),
-            66..73 if self.has_joined(other) => self.take_over(other),
-            73..76 if self.has_joined(other) => self.trade(other),
-            76..78 if self.has_joined(other) => self.change_thinness(other),
-            78..81 => self.end_role(other),
-            81..83 if self.record.progress.checkpoint != Tick::ZERO => self.roll_back(place),
-            83..87 => self.lose_an_object(),
-            87..94 => self.set_gates(place),
+            35..45 => self.await_joining(other),
+            45..60 if self.has_joined(other) => {
+                self.held_up(other, World::take_steps);
+                self.take_over(other);
+                self.random.bool().then(|| self.lose_an_object());
+            }
+            60..64 if self.has_joined(other) => self.take_over(other),
+            64..69 if self.has_joined(other) => self.trade(other),
+            69..71 if self.has_joined(other) => self.change_thinness(other),
+            71..75 => self.end_role(other),
+            75..78 if has_checkpoint => self.roll_back(place),
+            78..81 => self.lose_an_object(),
+            81..87 => self.set_gates(place),
             _ => self.open_gates(),
         }
-        self.linger(2);
+        let rounds = self.random.usize(..12);
+        self.linger(rounds);
         self.check_replicas();
+    }
+
+    fn take_steps(&mut self) {
+        for _ in 0..self.random.usize(1..5) {
+            // A few keys change again and again.
+            let (count, among) = (self.random.usize(1..30), if self.random.bool() { KEYS / 10 } else { KEYS });
+            let keys = Vec::from_iter((0..count).map(|_| self.random.u16(..among)));
+            let edit = [poke, poke, poke, resize, resize, fill, fill, |_: &mut _, value: &mut Vec<u8>| value.clear()];
+            let edit = edit[self.random.usize(..edit.len())];
+            self.step(keys, edit);
+            self.random.bool().then(|| self.cut());
+        }
+    }
+
+    fn pass_a_checkpoint(&mut self) {
+        self.take_steps();
+        self.complete_a_checkpoint();
+    }
+
+    /// Holds a worker's transfers up from before `event`, and through up to two checkpoints.
+    fn held_up(&mut self, place: usize, event: impl FnOnce(&mut Self)) {
+        self.set_gates(place);
+        event(self);
+        (0..self.random.usize(..3)).for_each(|_| self.pass_a_checkpoint());
+        self.random.bool().then(|| self.nodes[place].open_bucket());
+    }
+
+    fn await_joining(&mut self, place: usize) {
+        self.open_gates();
+        self.wait("a standby has joined", |world| world.has_joined(place));
     }
 
     /// Once nothing holds it up, the job gets two whole standbys and a checkpoint, and all have every row.
@@ -121,7 +153,7 @@ impl<'a> World<'a> {
             if self.seats[place].is_none() {
                 self.join(place, false);
             }
-            self.wait("a standby has joined", |world| world.has_joined(place));
+            self.await_joining(place);
             if self.seats[place].is_some_and(|seat| seat.is_thin) {
                 self.change_thinness(place);
             }
@@ -200,14 +232,15 @@ impl<'a> World<'a> {
         while !is_so(self) {
             assert!(began.elapsed() < STUCK_AFTER, "it never came about that {what}");
             if rounds.next() == Some(GATED_ROUNDS_MAX) {
-                self.open_gates();
+                let uploader = self.uploading.as_ref().map(|(_, uploader)| *uploader);
+                uploader.into_iter().chain([self.primary]).for_each(|place| self.nodes[place].open_bucket());
             }
             self.take_round();
         }
     }
 
     fn set_gates(&mut self, place: usize) {
-        let held = Held { parts: self.random.u8(..3) == 0, downloads: self.random.bool(), all: false };
+        let held = Held { parts: self.random.bool(), downloads: self.random.bool(), all: false };
         let bytes_max = [1, 12 << 10, 100 << 10, usize::MAX][self.random.usize(..4)];
         self.tell(format!("worker {place} has {held:?}, and the primary sends {bytes_max} bytes"));
         self.nodes[place].bucket.send_replace(held);
@@ -216,7 +249,10 @@ impl<'a> World<'a> {
 
     fn open_gates(&mut self) {
         self.tell("the gates open");
-        self.nodes.iter().for_each(Node::open_gates);
+        for node in self.nodes.iter() {
+            node.open_bucket();
+            node.line.send_modify(|line| line.bytes_max = usize::MAX);
+        }
     }
 
     /// An empty value stands for no row.

@@ -25,15 +25,6 @@ impl Coordinator {
         }
     }
 
-    /// Whether a task that went on from a stopping point has yet to read some of its files. Until it has, one of those may turn out
-    /// to be lost, and only the former workers' disks to have it.
-    pub fn is_reading_stopping_point(&self) -> bool {
-        let assignment = &self.record.assignment;
-        let mut reports = self.contacts.all().filter(|(member, _)| assignment.member(member.id).is_some());
-        self.record.progress.checkpoint.epoch >= assignment.reshaped
-            && reports.any(|(_, it)| it.counts_on.is_some_and(|at| at != Tick::ZERO && at.epoch < assignment.reshaped))
-    }
-
     /// `None` until every member has said whether it uses an older one than the last.
     fn oldest_checkpoint_in_use(&self) -> Option<Tick> {
         let (assignment, last) = (&self.record.assignment, self.record.progress.checkpoint);
@@ -50,21 +41,22 @@ mod tests {
     use crate::message::Report;
     use crate::{Assignment, Config, CoordinatorId, Epoch, Member, Record, Time, Topology, Vertex, WorkerId};
 
-    /// state-506.
     #[test]
     fn a_stopping_point_that_is_still_being_read_is_shown_and_nothing_is_pruned() {
         let (me, worker) = (CoordinatorId(1), Member { id: WorkerId(7), ..Member::default() });
         let topology = Topology::new(vec![Vertex { parallelism: 1, upstreams: Vec::new(), sink: true }]);
         let (mut leader, epoch) = (Coordinator::new(me, String::new(), Config::default(), topology), Epoch(5));
         let members = vec![worker.clone()];
-        let assignment = Assignment { epoch, reshaped: epoch, leader: me, members, ..Assignment::default() };
+        let assignment =
+            Assignment { epoch, reshaped: epoch, is_resumed: true, leader: me, members, ..Assignment::default() };
         let mut record = Record { version: 50, assignment: assignment.into(), ..Record::default() };
         let [stopping_point, first] = [Epoch(4), epoch].map(|epoch| Tick { epoch, span: 1, beat: 0 });
         record.progress.checkpoint = first;
         leader.on_store(Time::ZERO, Some(record));
         leader.tidying.is_due = true;
         for (counts_on, pruned) in [(Some(stopping_point), Tick::ZERO), (None, first)] {
-            leader.on_report(Time::ZERO, &worker, Report { epoch, leader: me, counts_on, ..Report::default() });
+            let report = Report { epoch, leader: me, counts_on, ..Report::default() };
+            leader.on_report(Time::ZERO, &worker, Report { is_reading_checkpoint: counts_on.is_some(), ..report });
             leader.tidy();
             assert_eq!((leader.is_reading_stopping_point(), leader.tidying.done_before), (counts_on.is_some(), pruned));
         }

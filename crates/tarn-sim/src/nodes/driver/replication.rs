@@ -102,6 +102,11 @@ impl Replication for SimDriver<'_> {
         self.world.lacking_files == Some(self.me) || self.replicas.values().any(is_filling)
     }
 
+    fn is_reading_checkpoint(&self) -> bool {
+        // Its restores end only when they have every file.
+        false
+    }
+
     fn lacks_room(&self) -> bool {
         self.is_disk_full
     }

@@ -21,9 +21,9 @@ impl Keeping {
         let (mut news, mut completed) = (self.books.subscribe(), self.process.checkpointed.subscribe());
         let (mut followed, mut tails) = ((self.id.tick, None), None);
         loop {
-            let checkpointed = *completed.borrow_and_update();
+            let complete = completed.borrow_and_update().complete;
             self.books.send_if_modified(|books| {
-                books.note_complete(checkpointed.complete);
+                books.note_complete(complete);
                 books.review()
             });
             tails.take_if(|(_, loaded_at): &mut (View, Instant)| loaded_at.elapsed() >= TAILS_KEPT);
@@ -31,8 +31,7 @@ impl Keeping {
                 let books = news.borrow_and_update();
                 ((books.complete, books.marks.get(&books.complete).copied()), books.oldest_held())
             };
-            // An heir keeps to the stopping point. That is how the leader knows that it has yet to read some of it.
-            let may_move_on = next.1.is_some() || oldest.is_some_and(|it| it < next.0 && !checkpointed.is_former(it));
+            let may_move_on = next.1.is_some() || oldest.is_some_and(|oldest| oldest < next.0);
             if may_move_on && next != followed {
                 followed = next;
                 let made_whole = async { drop(news.wait_for(|books| !books.is_thin).await) };

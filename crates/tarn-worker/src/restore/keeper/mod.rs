@@ -104,6 +104,12 @@ impl Keeper {
         self.books.borrow().is_filling()
     }
 
+    /// The same for a primary that was [restored](Keeper::restoring).
+    pub fn is_filling_for_restore(&self) -> bool {
+        let books = self.books.borrow();
+        books.is_filling() && books.restored_from.is_some()
+    }
+
     /// The oldest checkpoint that it may read.
     pub fn counts_on(&self) -> Option<Tick> {
         self.books.borrow().counts_on()
