@@ -35,7 +35,7 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
         let stop = Stop::default();
         let checked = provoke(&engine, &stop);
         stop.raise();
-        let (Status { takeovers, rollbacks, .. }, problems) = (engine.watch().status, engine.panics());
+        let (Status { takeovers, rollbacks, .. }, problems) = (engine.watch().status, engine.logged_bugs());
         let (scenario, correct) = (name.to_owned(), problems.is_empty());
         Ok(Report {
             scenario,

@@ -48,8 +48,11 @@ impl Run {
         let judged = self.judge(&history, &mut report);
         report.note_problem(judged);
         report.note_engine(&self.totals().watch);
-        report.problems.extend(self.engine.panics());
+        report.problems.extend(self.engine.logged_bugs());
         report.correct = report.violations == 0 && report.problems.is_empty();
+        if !report.correct {
+            report.notes.extend(self.engine.stalls());
+        }
         report
     }
 

@@ -84,7 +84,7 @@ fn run_in(folder: &Path, options: &Options, script: &Script) -> Result<Report> {
 
     let Status { takeovers, rollbacks, .. } = engine.status()?;
     let (problems, waits) =
-        ([engine.panics(), judge::violations(&calls)].concat(), judge::Waits::of(&calls, &measured));
+        ([engine.logged_bugs(), judge::violations(&calls)].concat(), judge::Waits::of(&calls, &measured));
     let (seconds, busy_seconds) = ((measured.end - began).as_secs_f64(), cpu.seconds() - cpu_before.seconds());
     let struck = spans.iter().map(|(fault, span)| json!({"fault": fault, "waits": judge::Waits::of(&calls, span)}));
     let figures = [("waits".to_owned(), json!(waits)), ("struck".to_owned(), struck.collect())];

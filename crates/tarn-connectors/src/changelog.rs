@@ -7,10 +7,10 @@
 use crate::landmark::FirstLoad;
 use crate::{Batch, Compaction, Error, Input, InputPosition, Landmark, Reader, Result};
 use async_trait::async_trait;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::Halt;
+use tarn_threads::Mutex;
 
 /// A first load may take this much longer than tombstones are kept, or a topic that keeps them for a moment could never be loaded.
 const LOAD_GRACE_MS: u64 = 60_000;

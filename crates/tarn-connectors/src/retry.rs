@@ -7,9 +7,10 @@ use std::fmt::Display;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_protocol::Halt;
+use tarn_threads::CeilingMutex;
 
 /// What this process has been retrying for a while. Each lasts as long as the [`Backoff`] that it belongs to keeps it.
-static TROUBLES: Mutex<Vec<Weak<str>>> = Mutex::new(Vec::new());
+static TROUBLES: CeilingMutex<Vec<Weak<str>>> = CeilingMutex::new(Vec::new());
 const WARNINGS_MAX: usize = 4;
 
 /// Those that only new code can mend.
@@ -17,9 +18,11 @@ static LASTING: Mutex<BTreeSet<Arc<str>>> = Mutex::new(BTreeSet::new());
 
 /// Shows a trouble in the status, after this process's name, for as long as the result is kept.
 pub fn warn_while_kept(warning: String) -> Arc<str> {
-    let (trouble, mut troubles) = (Arc::from(warning), TROUBLES.lock());
-    troubles.retain(|earlier| earlier.strong_count() > 0);
-    troubles.push(Arc::downgrade(&trouble));
+    let trouble = Arc::from(warning);
+    TROUBLES.with(|troubles| {
+        troubles.retain(|earlier| earlier.strong_count() > 0);
+        troubles.push(Arc::downgrade(&trouble));
+    });
     trouble
 }
 
@@ -34,7 +37,7 @@ pub fn warn_for_good(warning: String) {
 
 /// A few of those troubles, and any with certificates or quotas, for the status.
 pub fn warnings() -> Vec<String> {
-    let distinct: BTreeSet<Arc<str>> = TROUBLES.lock().iter().filter_map(Weak::upgrade).collect();
+    let distinct: BTreeSet<Arc<str>> = TROUBLES.get().iter().filter_map(Weak::upgrade).collect();
     let retried = distinct.iter().take(WARNINGS_MAX).map(ToString::to_string);
     retried.chain(certificates::warnings()).chain(etcd::warning()).chain(kafka::usage::warnings()).collect()
 }
@@ -109,7 +112,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_call_that_took_long_to_fail_is_shown_before_it_fails_again() {
-        let is_shown = || TROUBLES.lock().iter().filter_map(Weak::upgrade).any(|it| it.contains("reach the moon"));
+        let is_shown = || TROUBLES.get().iter().filter_map(Weak::upgrade).any(|it| it.contains("reach the moon"));
         let mut attempts = 0..;
         let call = || {
             let is_first = attempts.next() == Some(0);

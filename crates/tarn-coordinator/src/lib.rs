@@ -45,7 +45,7 @@ struct Process {
     job: Arc<Job>,
     me: Notice,
     clock: Clock,
-    clock_lead: parking_lot::Mutex<timekeeping::Leads>,
+    clock_lead: tarn_threads::Mutex<timekeeping::Leads>,
     /// Why the job may take no more steps by its time. That lasts as long as any of its processes.
     wrong_time: std::sync::OnceLock<String>,
     notes: mpsc::Sender<Note>,
@@ -54,7 +54,7 @@ struct Process {
     /// The latest record, while this coordinator leads.
     led: watch::Sender<Option<Record>>,
     /// For each input stream, where its partitions ended a moment ago.
-    input_ends: parking_lot::Mutex<BTreeMap<String, Vec<u64>>>,
+    input_ends: tarn_threads::Mutex<BTreeMap<String, Vec<u64>>>,
     successors: operations::upgrade::Successors,
     savepoints: operations::savepoint::Savepoints,
     edits: operations::edit::Edits,
@@ -65,7 +65,7 @@ struct Process {
     failing_swaps: store_io::FailingSwaps,
     queries: operations::query::Shared,
     tidying_warnings: store_io::TidyingWarnings,
-    shown_totals: parking_lot::Mutex<tarn_runtime::status::ShownTotals>,
+    shown_totals: tarn_threads::Mutex<tarn_runtime::status::ShownTotals>,
 }
 
 /// Something that has happened in another task.
@@ -116,7 +116,7 @@ struct CoordinatorLoop {
     crash_loops: CrashLoops,
     instance: Option<Instance>,
     /// Where the object store's slow work is done.
-    bulk: Handle,
+    bulk: threads::Bulk,
     /// One call of each kind at a time.
     store_call: Option<BackgroundTask>,
     fencing: Option<BackgroundTask>,
@@ -139,6 +139,7 @@ struct CoordinatorLoop {
 /// Runs a coordinator until it fails or is sent SIGTERM. It has nothing to hand over: the workers see their connections
 /// close and tell the spares, one of which takes the lead at once.
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    tarn_threads::become_event_loop();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut terminate, silence) = (signal(SignalKind::terminate())?, settings.silence);
         let dismissal = async {
@@ -234,7 +235,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         recent: RecentHistory::default(),
         crash_loops: CrashLoops::default(),
         instance: None,
-        bulk: threads::bulk_runtime()?,
+        bulk: threads::Bulk::new()?,
         store_call: None,
         fencing: None,
         claiming: None,
@@ -598,7 +599,7 @@ impl CoordinatorLoop {
             }
             Action::InspectCheckpoint(checkpoint) => {
                 let inspect = store_io::inspect(process, instance(), checkpoint, self.coordinator.record().clone());
-                self.inspecting = Some(BackgroundTask::start(&self.bulk, inspect));
+                self.inspecting = Some(self.bulk.start(inspect));
             }
             Action::CompareStores { asked_at } => {
                 let Assignment { leader, instance, .. } = *self.coordinator.record().assignment;
@@ -610,7 +611,7 @@ impl CoordinatorLoop {
             Action::Tidy { checkpoint, mark } if is_idle(&self.tidying) => {
                 let tidy =
                     store_io::tidy(process, instance(), checkpoint, mark, self.coordinator.record().progress.phase);
-                self.tidying = Some(BackgroundTask::start(&self.bulk, tidy));
+                self.tidying = Some(self.bulk.start(tidy));
             }
             // The next one does this one's work too.
             Action::MarkLedger | Action::Tidy { .. } => {}

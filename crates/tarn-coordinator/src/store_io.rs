@@ -5,7 +5,6 @@ use super::input::release::release_input;
 use super::operations::resuming::{await_vacancy, renew_topics};
 use super::{Note, Process};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use std::sync::Arc;
 use tarn_connectors::retry::{Backoff, persist, warn_while_kept};
 use tarn_connectors::{Error, LedgerMark};
@@ -18,6 +17,7 @@ use tarn_runtime::job::{Instance, Job};
 use tarn_runtime::refusal::exit_refused;
 use tarn_runtime::stored_record;
 use tarn_state::Flaw;
+use tarn_threads::Mutex;
 
 /// Each may take one of a database's sessions. Kafka's client sets its own limit, by the number of brokers.
 const FENCES_AT_ONCE: usize = 64;

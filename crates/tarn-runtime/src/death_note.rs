@@ -4,12 +4,12 @@
 //! or cannot be decoded only has the job fail later.
 
 use crate::net::Offence;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use tarn_protocol::{Assignment, Epoch, Member, WorkerId, wire};
+use tarn_threads::Mutex;
 
 /// One death, and the run of the job in which it came.
 #[derive(Clone, Debug, Serialize, Deserialize)]

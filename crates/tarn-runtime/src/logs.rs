@@ -1,9 +1,13 @@
 //! A process's log. Its warnings and errors are also kept for the leader, so that the console has them in one place.
 
 use crate::settings::LogFormat;
-use parking_lot::Mutex;
 use std::fmt::Debug;
+use std::fs::File;
 use std::io::{self, IsTerminal};
+use std::os::fd::AsFd;
+use std::sync::LazyLock;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use tarn_threads::Mutex;
 use tracing::field::Field;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
@@ -14,12 +18,18 @@ use tracing_subscriber::{EnvFilter, fmt};
 const ERRORS_KEPT: usize = 4;
 const ERROR_CHARS_MAX: usize = 500;
 
-static ERRORS: Mutex<Vec<String>> = Mutex::new(Vec::new());
+/// Any thread may log, so none takes a lock to do so.
+static ERRORS: LazyLock<(SyncSender<String>, Mutex<Receiver<String>>)> = LazyLock::new(|| {
+    let (sender, receiver) = sync_channel(ERRORS_KEPT);
+    (sender, receiver.into())
+});
 
 /// Sends logs to standard error, as filtered by `TARN_LOG`.
 pub(crate) fn start(format: LogFormat) {
     let filter = EnvFilter::try_from_env("TARN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    // `Stderr` would hold a lock while it writes.
+    let Ok(stderr) = io::stderr().as_fd().try_clone_to_owned() else { return };
+    let lines = fmt::layer().with_writer(File::from(stderr)).log_internal_errors(false);
     let lines = match format {
         LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
@@ -30,7 +40,7 @@ pub(crate) fn start(format: LogFormat) {
 
 /// The warnings and errors since the last call.
 pub fn take_errors() -> Vec<String> {
-    std::mem::take(&mut ERRORS.lock())
+    ERRORS.1.lock().try_iter().take(ERRORS_KEPT).collect()
 }
 
 struct KeepErrors;
@@ -43,9 +53,7 @@ impl<S: Subscriber> Layer<S> for KeepErrors {
         event.record(&mut |field: &Field, value: &dyn Debug| {
             if field.name() == "message" {
                 let message = format!("{value:?}").chars().take(ERROR_CHARS_MAX).collect();
-                let mut errors = ERRORS.lock();
-                errors.push(message);
-                errors.truncate(ERRORS_KEPT);
+                let _ = ERRORS.0.try_send(message);
             }
         });
     }

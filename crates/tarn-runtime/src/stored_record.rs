@@ -5,11 +5,11 @@
 
 use crate::migration::{OLDEST_FORMAT, halts};
 use bytes::Bytes;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use tarn_connectors::{ControlStore, Error, Result, Stored};
 use tarn_plan::release::Release;
 use tarn_protocol::{Assignment, Record, wire};
+use tarn_threads::CeilingMutex;
 
 /// Builds from before this mark began with a packet's length, which was never as large as the mark would make it.
 const MARK: &[u8] = b"tarn";
@@ -45,18 +45,18 @@ pub fn encode_assignment(assignment: &Assignment) -> Bytes {
 /// The last assignment that a worker has had from its leader. Nearly always that is the stored one, and if hundreds of workers
 /// each downloaded it again, they would keep the control store from the leader.
 #[derive(Default)]
-pub struct Announced(Mutex<Option<(Arc<Assignment>, Option<Bytes>)>>);
+pub struct Announced(CeilingMutex<Option<(Arc<Assignment>, Option<Bytes>)>>);
 
 impl Announced {
     pub fn set(&self, assignment: &Arc<Assignment>) {
-        *self.0.lock() = Some((assignment.clone(), None));
+        self.0.replace(Some((assignment.clone(), None)));
     }
 
     /// An encoded assignment begins with its length, its checksum, its epoch and its leader.
     pub(crate) async fn read(&self, store: &dyn ControlStore) -> Result<Stored> {
         let encode =
             |(it, bytes): &mut (Arc<_>, Option<Bytes>)| bytes.get_or_insert_with(|| encode_assignment(it)).clone();
-        let expected = self.0.lock().as_mut().map(encode);
+        let expected = self.0.with(|announced| announced.as_mut().map(encode));
         match expected {
             Some(assignment) => store.read_expecting(&assignment).await,
             None => store.read().await,

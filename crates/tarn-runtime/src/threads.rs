@@ -6,9 +6,10 @@ use rustix::process::{Signal, getpid, kill_process};
 use std::fmt::Display;
 use std::io;
 use std::panic::AssertUnwindSafe;
-use std::sync::{OnceLock, mpsc};
+use std::sync::{Arc, Barrier, OnceLock, mpsc};
 use std::time::Duration;
-use tarn_state::IDLE_THREAD_TIME_MAX;
+use tarn_state::{IDLE_THREAD_TIME_MAX, LOWERED_THREAD_LIFE};
+use tarn_threads::{at_ordinary_priority, give_way};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
 
@@ -43,12 +44,40 @@ pub fn ledger_runtime() -> Result<Handle> {
     Ok(runtime)
 }
 
-/// The same for checkpoints, at a low priority.
-pub fn bulk_runtime() -> Result<Handle> {
-    start(
-        "bulk",
-        Builder::new_multi_thread().thread_keep_alive(IDLE_THREAD_TIME_MAX).on_thread_start(tarn_state::give_way),
-    )
+/// Where checkpoints and other long work run, at the lowest priority.
+#[derive(Clone)]
+pub struct Bulk {
+    lowered: Handle,
+    /// It has ordinary priority, and waits for the other's locks in an event loop's place.
+    go_between: Handle,
+}
+
+impl Bulk {
+    /// The most blocking work that is done at once.
+    const THREADS: usize = 16;
+
+    /// Starts all its threads, since a lowered thread must start none.
+    pub fn new() -> Result<Bulk> {
+        let mut builder = Builder::new_multi_thread();
+        builder.max_blocking_threads(Bulk::THREADS).thread_keep_alive(LOWERED_THREAD_LIFE).on_thread_start(give_way);
+        let lowered = start("bulk", &mut builder)?;
+        for together in std::iter::repeat_n(Arc::new(Barrier::new(Bulk::THREADS)), Bulk::THREADS) {
+            lowered.spawn_blocking(move || together.wait());
+        }
+        Ok(Bulk { lowered, go_between: runtime("to-bulk")? })
+    }
+
+    /// Starts `work`, which ends when the result is dropped.
+    pub fn start(&self, work: impl Future<Output = ()> + Send + 'static) -> BackgroundTask {
+        let lowered = self.lowered.clone();
+        BackgroundTask::start(&self.go_between, async move { run_on(&lowered, work).await })
+    }
+
+    /// Starts blocking `work`.
+    pub fn hand_off(&self, work: impl FnOnce() + Send + 'static) {
+        let lowered = self.lowered.clone();
+        at_ordinary_priority(|| self.go_between.spawn(async move { drop(lowered.spawn_blocking(work)) }));
+    }
 }
 
 fn start(name: &str, builder: &mut Builder) -> Result<Handle> {
@@ -59,14 +88,15 @@ fn start(name: &str, builder: &mut Builder) -> Result<Handle> {
 /// Awaits `work` on another runtime. A connection stays with the runtime that opens it, and so with that one's priority.
 pub async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Future<Output = T> + Send + 'static) -> T {
     let (reply, outcome) = tokio::sync::oneshot::channel();
-    let _errand = BackgroundTask::start(runtime, async { drop(reply.send(work.await)) });
+    let _errand = BackgroundTask::start(runtime, async {
+        let done = work.await;
+        // Waking the caller takes a lock of the caller's runtime.
+        at_ordinary_priority(|| drop(reply.send(done)));
+    });
     outcome.await.expect("a background task that fails ends the process")
 }
 
-/// Starts blocking `work` on a runtime of low priority, without waiting for any of its threads.
-///
-/// `spawn_blocking` holds a lock while it starts or wakes a thread. On a busy machine, a thread of low priority that loses its
-/// core then keeps that lock for long enough to have a worker evicted. So the event loop leaves the call to the runtime.
+/// Starts blocking `work`, and leaves it to the runtime to start or wake a thread for that.
 pub fn hand_off(runtime: &Handle, work: impl FnOnce() + Send + 'static) {
     runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
 }
@@ -81,7 +111,7 @@ pub struct BackgroundTask(AbortHandle);
 
 impl BackgroundTask {
     pub fn start(runtime: &Handle, work: impl Future<Output = ()> + Send + 'static) -> BackgroundTask {
-        BackgroundTask(runtime.spawn(dying_on_panic(work)).abort_handle())
+        BackgroundTask(at_ordinary_priority(|| runtime.spawn(dying_on_panic(work)).abort_handle()))
     }
 
     pub fn is_finished(&self) -> bool {
@@ -91,7 +121,7 @@ impl BackgroundTask {
 
 impl Drop for BackgroundTask {
     fn drop(&mut self) {
-        self.0.abort();
+        at_ordinary_priority(|| self.0.abort());
     }
 }
 
@@ -129,6 +159,19 @@ pub fn exit(reason: &str) -> ! {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bulk_work_is_lowered_and_a_burst_of_it_starts_no_thread() {
+        let (bulk, (reply, answers)) = (Bulk::new().unwrap(), mpsc::channel());
+        for reply in std::iter::repeat_n(reply.clone(), 20 * Bulk::THREADS) {
+            bulk.hand_off(move || reply.send((tarn_threads::gives_way(), std::thread::current().id())).unwrap());
+        }
+        let _task =
+            bulk.start(async move { reply.send((tarn_threads::gives_way(), std::thread::current().id())).unwrap() });
+        let threads = std::collections::HashSet::<_>::from_iter(answers);
+        assert!(threads.iter().all(|(gives_way, _)| *gives_way));
+        assert!(threads.len() <= Bulk::THREADS + 1, "{} threads did it", threads.len());
+    }
 
     /// Tokio names a new thread while it holds the lock of its pool.
     #[test]

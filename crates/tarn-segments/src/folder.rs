@@ -7,12 +7,12 @@ use crate::remote::{Backlogged, Remote, RemoteRange, Reply};
 use crate::segment::Segment;
 use crate::view::{Run, Slice, View};
 use bytes::Bytes;
-use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
 use std::{fs, io};
+use tarn_threads::CeilingMutex;
 
 const EXTENSION: &str = "seg";
 
@@ -31,10 +31,10 @@ struct Shared {
     path: PathBuf,
     /// Starts the names of temporary files, to tell them from those that an earlier process left.
     own_prefix: String,
-    held: Mutex<HashMap<Name, Weak<Segment>>>,
-    released: Mutex<Vec<Name>>,
-    remote: Mutex<Option<Arc<dyn Remote>>>,
-    sieves: Mutex<Option<Sieves>>,
+    held: CeilingMutex<HashMap<Name, Weak<Segment>>>,
+    released: CeilingMutex<Vec<Name>>,
+    remote: CeilingMutex<Option<Arc<dyn Remote>>>,
+    sieves: CeilingMutex<Option<Sieves>>,
     may_use_ring: AtomicBool,
 }
 
@@ -44,10 +44,10 @@ impl Folder {
         Folder(Arc::new(Shared {
             path,
             own_prefix: Name::random().to_string(),
-            held: Mutex::default(),
-            released: Mutex::default(),
-            remote: Mutex::default(),
-            sieves: Mutex::default(),
+            held: CeilingMutex::default(),
+            released: CeilingMutex::default(),
+            remote: CeilingMutex::default(),
+            sieves: CeilingMutex::default(),
             may_use_ring: true.into(),
         }))
     }
@@ -59,12 +59,12 @@ impl Folder {
 
     /// Says where to read the segments that are not here.
     pub fn set_remote(&self, remote: Arc<dyn Remote>) {
-        *self.0.remote.lock() = Some(remote);
+        self.0.remote.replace(Some(remote));
     }
 
     /// Says how to make a sieve of a [`Share::description`]. `None` means that the description is malformed.
     pub fn set_sieves(&self, sieves: impl Fn(&[u8]) -> Option<Sieve> + Send + Sync + 'static) {
-        *self.0.sieves.lock() = Some(Arc::new(sieves));
+        self.0.sieves.replace(Some(Arc::new(sieves)));
     }
 
     /// Reads rows as on a system that forbids io_uring. That only costs more, so it is for tests and benchmarks. See
@@ -98,7 +98,7 @@ impl Folder {
 
     /// Removes the files that views of this process held, and that none holds any more. Blocks.
     pub fn remove_released(&self) -> Result<()> {
-        let released = std::mem::take(&mut *self.0.released.lock());
+        let released = self.0.released.replace(Vec::new());
         released.into_iter().try_for_each(|name| self.remove_unless_held(name))
     }
 
@@ -123,12 +123,13 @@ impl Folder {
     fn remove_unless_held(&self, name: Name) -> Result<()> {
         // The slow work of freeing its blocks comes when the file is closed, which is then outside the lock.
         let _open = fs::File::open(self.path_of(name));
-        let mut held = self.0.held.lock();
-        if held.get(&name).is_some_and(|segment| segment.strong_count() > 0) {
-            return Ok(());
-        }
-        held.remove(&name);
-        remove(&self.path_of(name))
+        self.0.held.with(|held| {
+            if held.get(&name).is_some_and(|segment| segment.strong_count() > 0) {
+                return Ok(());
+            }
+            held.remove(&name);
+            remove(&self.path_of(name))
+        })
     }
 
     /// Where a segment is kept, if it is here.
@@ -138,10 +139,12 @@ impl Folder {
 
     /// The one `Segment` that all views share for this file.
     pub(crate) fn segment(&self, info: &FileInfo) -> Result<Arc<Segment>> {
-        let mut held = self.0.held.lock();
-        let known = held.entry(info.name).or_default();
-        let segment = known.upgrade().unwrap_or_else(|| Arc::new(Segment::new(self, info.clone())));
-        *known = Arc::downgrade(&segment);
+        let segment = self.0.held.with(|held| {
+            let known = held.entry(info.name).or_default();
+            let segment = known.upgrade().unwrap_or_else(|| Arc::new(Segment::new(self, info.clone())));
+            *known = Arc::downgrade(&segment);
+            segment
+        });
         if segment.info() != info {
             return Err(Error::Invalid(format!("two different segments have the name {}", info.name)));
         }
@@ -149,7 +152,7 @@ impl Folder {
     }
 
     pub(crate) fn release(&self, name: Name) {
-        self.0.released.lock().push(name);
+        self.0.released.with(|released| released.push(name));
     }
 
     pub(crate) fn create(&self, is_direct: bool, expected_bytes: u64) -> Result<Output> {
@@ -164,24 +167,24 @@ impl Folder {
 
     /// The segment of this name, if any view holds it.
     pub(crate) fn held(&self, name: Name) -> Option<Arc<Segment>> {
-        self.0.held.lock().get(&name)?.upgrade()
+        self.0.held.with(|held| held.get(&name)?.upgrade())
     }
 
     pub(crate) fn sieve(&self, share: &Share) -> Result<Sieve> {
-        let sieves = self.0.sieves.lock().clone();
+        let sieves = self.0.sieves.get();
         let sieve = sieves.and_then(|sieves| sieves(&share.description));
         sieve.ok_or_else(|| Error::Invalid("a list of segments keeps a share of the keys that is not known".to_owned()))
     }
 
     /// See [`Remote::note_backlog`].
     pub fn note_backlog(&self) -> Option<Backlogged> {
-        self.0.remote.lock().as_ref().map(|remote| remote.note_backlog())
+        self.0.remote.get().map(|remote| remote.note_backlog())
     }
 
     /// Has its [`Remote`] fetch some ranges. `reply` is given answers of the right lengths, or an error.
     pub fn fetch(&self, ranges: Vec<RemoteRange>, is_awaited: bool, reply: Reply) {
         let Some(first) = ranges.first() else { return reply(Ok(Vec::new())) };
-        let Some(remote) = self.0.remote.lock().clone() else {
+        let Some(remote) = self.0.remote.get() else {
             return reply(Err(first.segment.damaged("it is missing")));
         };
         let asked = Vec::from_iter(ranges.iter().map(|it| (it.segment.clone(), it.range.end - it.range.start)));

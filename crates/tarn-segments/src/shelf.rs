@@ -5,12 +5,12 @@ use crate::error::{At, Result};
 use crate::folder::Folder;
 use crate::list::Name;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use tarn_threads::Mutex;
 
 /// Pieces of segments, in one file that has no name. So they leave the disk with the shelf, or with its process.
 pub struct Shelf {

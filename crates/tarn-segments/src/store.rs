@@ -6,8 +6,8 @@ use crate::folder::Folder;
 use crate::merge::Merge;
 use crate::policy::{self, Debt, Plan};
 use crate::view::View;
-use parking_lot::{Mutex, MutexGuard};
 use std::sync::Arc;
+use tarn_threads::CeilingMutex;
 
 /// What one store may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +36,7 @@ impl Default for Budget {
 /// Until it is [loaded](Store::load) a store only collects files, as suits a state that fits in memory: it keeps nothing
 /// in memory, merges nothing, and leaves writing back to the kernel.
 #[derive(Clone)]
-pub struct Store(Arc<Mutex<Shared>>);
+pub struct Store(Arc<CeilingMutex<Shared>>);
 
 struct Shared {
     view: View,
@@ -56,43 +56,45 @@ impl Store {
     pub fn new(folder: &Folder) -> Store {
         let (view, budget, admitted) = (folder.empty_view(), Budget::default(), Debt::default());
         let shared = Shared { view, budget, is_loaded: false, switches: 0, is_merging: false, sequel: None, admitted };
-        Store(Arc::new(Mutex::new(shared)))
+        Store(Arc::new(CeilingMutex::new(shared)))
     }
 
     /// Its contents as of now.
     pub fn view(&self) -> View {
-        let shared = self.0.lock();
-        View { fits_page_cache: shared.view.size_bytes <= shared.budget.page_cache_bytes, ..shared.view.clone() }
+        self.0.with(|shared| View {
+            fits_page_cache: shared.view.size_bytes <= shared.budget.page_cache_bytes,
+            ..shared.view.clone()
+        })
     }
 
     /// What it may use.
     pub fn budget(&self) -> Budget {
-        self.0.lock().budget
+        self.0.with(|shared| shared.budget)
     }
 
     /// Applies to the files that are written or loaded from now on.
     pub fn set_budget(&self, budget: Budget) {
         assert!(budget.file_bytes_min >= 64, "files of {} bytes are too small", budget.file_bytes_min);
-        self.0.lock().budget = budget;
+        self.0.with(|shared| shared.budget = budget);
     }
 
     /// Gets ready for reads: from now on every file's patches, indexes and filters are in memory. Blocks.
     pub fn load(&self) -> Result<()> {
-        self.0.lock().is_loaded = true;
+        self.0.with(|shared| shared.is_loaded = true);
         self.prepare(&self.view())
     }
 
     /// Undoes [`load`](Store::load). The memory is freed once the views from before this call are dropped.
     pub fn unload(&self) {
-        let mut shared = self.0.lock();
-        shared.is_loaded = false;
-        let view = shared.view.unloaded();
-        replace(shared, view);
+        self.0.with(|shared| {
+            shared.is_loaded = false;
+            shared.replace(shared.view.unloaded())
+        });
     }
 
     /// Loads a view that is about to be the store's, so that no read waits for that.
     fn prepare(&self, view: &View) -> Result<()> {
-        let Shared { is_loaded, budget, .. } = *self.0.lock();
+        let (is_loaded, budget) = self.0.with(|shared| (shared.is_loaded, shared.budget));
         if is_loaded { view.load(budget.memory_bytes) } else { Ok(()) }
     }
 
@@ -100,14 +102,14 @@ impl Store {
     pub fn switch(&self, view: View) -> Result<()> {
         self.prepare(&view)?;
         let folder = view.folder.clone();
-        replace(self.0.lock(), view);
+        self.0.with(|shared| shared.replace(view));
         folder.remove_released()
     }
 
     /// Makes it empty. It touches no disk.
     pub fn clear(&self) {
         let empty = self.view().folder.empty_view();
-        replace(self.0.lock(), empty);
+        self.0.with(|shared| shared.replace(empty));
     }
 
     /// Adds a batch of [records](crate::record) as one run, unless the batch is empty. They may be in any order. Records
@@ -116,22 +118,22 @@ impl Store {
         if batch.is_empty() {
             return Ok(());
         }
-        let Shared { is_loaded, budget, .. } = *self.0.lock();
+        let (is_loaded, budget) = self.0.with(|shared| (shared.is_loaded, shared.budget));
         let budget = if is_loaded { budget } else { Budget { page_cache_bytes: u64::MAX, ..budget } };
         let view = self.view();
         view.folder.remove_released()?;
         let files = policy::files_for_batch(&view, batch.len() as u64, is_loaded, &budget);
         let run = Arc::new(append::write_run(&view, batch, files)?);
         self.prepare(&view.with_runs([run.clone()]))?;
-        let (admitted, mut shared) = (Debt::of(&view), self.0.lock());
-        (shared.view, shared.admitted) = (shared.view.with_runs([run]), admitted);
+        let admitted = Debt::of(&view);
+        self.0.with(|shared| (shared.view, shared.admitted) = (shared.view.with_runs([run]), admitted));
         Ok(())
     }
 
     /// The merge or fold that is due, unless one is under way. It touches no disk. It reads no missing file, unless patches
     /// are still appended when it is [full of them](Store::is_full_of_patches).
     pub fn next_merge(&self) -> Option<Merge> {
-        let admitted = self.0.lock().admitted;
+        let admitted = self.0.with(|shared| shared.admitted);
         self.start_merge(|view, budget| policy::next(view, budget, admitted))
     }
 
@@ -141,20 +143,20 @@ impl Store {
     }
 
     fn start_merge(&self, choose: impl Fn(&View, &Budget) -> Option<Plan>) -> Option<Merge> {
-        let mut shared = self.0.lock();
-        if !shared.is_loaded || std::mem::replace(&mut shared.is_merging, true) {
-            return None;
-        }
-        let turn = Turn { store: self.clone(), switches: shared.switches };
-        let (view, budget, sequel) = (shared.view.clone(), shared.budget, shared.sequel.clone());
-        drop(shared);
+        let (turn, view, budget, sequel) = self.0.with(|shared| {
+            if !shared.is_loaded || std::mem::replace(&mut shared.is_merging, true) {
+                return None;
+            }
+            let turn = Turn { store: self.clone(), switches: shared.switches };
+            Some((turn, shared.view.clone(), shared.budget, shared.sequel.clone()))
+        })?;
         let plan = sequel.or_else(|| choose(&view, &budget))?;
         Some(Merge::new(turn, view, plan))
     }
 
     /// Whether merging lags so far that appends should wait for it. That bounds the store's disk and memory.
     pub fn is_behind(&self) -> bool {
-        let Shared { is_loaded, budget, admitted, .. } = *self.0.lock();
+        let (is_loaded, budget, admitted) = self.0.with(|shared| (shared.is_loaded, shared.budget, shared.admitted));
         is_loaded && policy::is_behind(&self.view(), &budget, admitted)
     }
 
@@ -175,11 +177,12 @@ impl Store {
     }
 }
 
-fn replace(mut shared: MutexGuard<'_, Shared>, view: View) {
-    (shared.switches, shared.sequel, shared.admitted) = (shared.switches + 1, None, Debt::of(&view));
-    let old = std::mem::replace(&mut shared.view, view);
-    // Freeing the old view's memory takes a while, and nobody should wait for the lock meanwhile.
-    drop((shared, old));
+impl Shared {
+    /// Gives the old view. Freeing its memory takes a while, and nobody should wait for the lock meanwhile.
+    fn replace(&mut self, view: View) -> View {
+        (self.switches, self.sequel, self.admitted) = (self.switches + 1, None, Debt::of(&view));
+        std::mem::replace(&mut self.view, view)
+    }
 }
 
 /// The right to merge, which only one holder has at a time.
@@ -191,24 +194,29 @@ pub(crate) struct Turn {
 impl Turn {
     /// `outcome` is given the store's view, which may have more runs at its end than the view that `plan` was made for.
     pub fn commit(self, plan: &Plan, outcome: impl FnOnce(&View) -> View) -> Result<()> {
-        let lock = || Some(self.store.0.lock()).filter(|shared| shared.switches == self.switches);
-        let Some(before) = lock().map(|shared| shared.view.clone()) else { return Ok(()) };
+        let Some(before) = self.unless_switched(|shared| shared.view.clone()) else { return Ok(()) };
         let after = outcome(&before);
         self.store.prepare(&after)?;
         let sequel = plan.sequel(&after);
 
-        let Some(mut shared) = lock() else { return Ok(()) };
-        let View { folder, runs, fold_from, .. } =
-            after.with_runs(shared.view.runs[before.runs.len()..].iter().cloned());
-        let kept = runs.iter().enumerate().filter(|(place, run)| *place == 0 || sequel.is_some() || !run.is_empty());
-        shared.view = View::new(&folder, kept.map(|(_, run)| run.clone()).collect(), fold_from);
-        shared.sequel = sequel;
+        self.unless_switched(|shared| {
+            let View { folder, runs, fold_from, .. } =
+                after.with_runs(shared.view.runs[before.runs.len()..].iter().cloned());
+            let kept =
+                runs.iter().enumerate().filter(|(place, run)| *place == 0 || sequel.is_some() || !run.is_empty());
+            shared.view = View::new(&folder, kept.map(|(_, run)| run.clone()).collect(), fold_from);
+            shared.sequel = sequel;
+        });
         Ok(())
+    }
+
+    fn unless_switched<T: Send>(&self, work: impl FnOnce(&mut Shared) -> T + Send) -> Option<T> {
+        self.store.0.with(|shared| (shared.switches == self.switches).then(|| work(shared)))
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.store.0.lock().is_merging = false;
+        self.store.0.with(|shared| shared.is_merging = false);
     }
 }

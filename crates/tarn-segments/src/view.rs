@@ -8,6 +8,7 @@ use crate::remote::{Contents, RemoteRange, Reply};
 use crate::segment::{Resident, Segment};
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
+use tarn_threads::at_ordinary_priority;
 
 /// A [`List`] that has been opened. It never changes, whatever its store does later, and clones are cheap.
 #[derive(Clone)]
@@ -279,10 +280,10 @@ fn load_together<'a>(slices: impl Iterator<Item = &'a Slice>) -> Result<()> {
     let slices = Vec::from_iter(slices.filter(|slice| slice.loaded().is_none()));
     let load = |share: &[&Slice]| share.iter().try_for_each(|slice| slice.load(usize::MAX).map(drop));
     let mut shares = slices.chunks(slices.len().div_ceil(THREADS_MAX).max(SLICES_PER_THREAD_MIN));
-    // These threads have the caller's priority. Those that read rows must never be kept waiting for an object store.
+    // They are threads of their own, since those that read rows must never be kept waiting for an object store.
     std::thread::scope(|scope| {
         let own = shares.next().unwrap_or_default();
-        let others = Vec::from_iter(shares.map(|share| scope.spawn(move || load(share))));
+        let others = Vec::from_iter(shares.map(|share| at_ordinary_priority(|| scope.spawn(move || load(share)))));
         load(own)?;
         others.into_iter().try_for_each(|other| other.join().expect("loading does not panic"))
     })

@@ -27,7 +27,8 @@ impl Drop for Folder {
         let doomed = sibling(&self.path, "removed");
         if fs::rename(&self.path, &doomed).is_ok() {
             let remover = thread::Builder::new().name("state-remove".to_owned());
-            if let Err(error) = remover.spawn(move || fs::remove_dir_all(doomed)) {
+            if let Err(error) = tarn_threads::at_ordinary_priority(|| remover.spawn(move || fs::remove_dir_all(doomed)))
+            {
                 tracing::warn!(%error, folder = %self.path.display(), "could not remove a folder");
             }
         }

@@ -4,7 +4,6 @@ use crate::cache::Spares;
 use crate::error::{Error, Result};
 use crate::threads::Threads;
 use crate::{Chore, Slack};
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tarn_segments::Budget;
+use tarn_threads::CeilingMutex;
 
 /// Of the budget: what rows may fill before they are evicted, and before their states take no more steps. The rest is
 /// for batches on their way to disk, and for the stores' indexes and patches.
@@ -62,7 +62,7 @@ struct Shared {
     jobs_queued: AtomicUsize,
     /// Steps that are waiting for rows.
     waiting_steps: AtomicUsize,
-    usages: Mutex<Usages>,
+    usages: CeilingMutex<Usages>,
     spares: Spares,
     writers: Threads,
     spillers: Threads,
@@ -120,7 +120,7 @@ impl Pool {
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
             waiting_steps: AtomicUsize::new(0),
-            usages: Mutex::default(),
+            usages: CeilingMutex::default(),
             spares: Spares::default(),
             writers: Threads::crowd("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
@@ -139,7 +139,7 @@ impl Pool {
 
     /// The memory that its states use, as of each one's last [`maintain`](crate::State::maintain).
     pub fn used_bytes(&self) -> usize {
-        let total = self.0.usages.lock().total;
+        let total = self.0.usages.with(|usages| usages.total);
         total.cached_bytes + total.in_transit_bytes + total.index_bytes + self.0.spares.size_bytes()
     }
 
@@ -291,18 +291,20 @@ pub(crate) struct Account {
 
 impl Account {
     pub fn open(pool: &Pool) -> Account {
-        let mut usages = pool.0.usages.lock();
-        let number = usages.each.last_key_value().map_or(0, |(last, _)| last + 1);
-        usages.set(number, Usage::default());
-        Account { pool: pool.clone(), number, usage: Usage::default(), total: usages.total }
+        pool.0.usages.with(|usages| {
+            let number = usages.each.last_key_value().map_or(0, |(last, _)| last + 1);
+            usages.set(number, Usage::default());
+            Account { pool: pool.clone(), number, usage: Usage::default(), total: usages.total }
+        })
     }
 
     pub fn report(&mut self, usage: Usage) {
-        let mut usages = self.pool.0.usages.lock();
-        if std::mem::replace(&mut self.usage, usage) != usage {
-            usages.set(self.number, usage);
-        }
-        self.total = usages.total;
+        self.pool.0.usages.with(|usages| {
+            if std::mem::replace(&mut self.usage, usage) != usage {
+                usages.set(self.number, usage);
+            }
+            self.total = usages.total;
+        });
     }
 
     pub fn must_evict(&self) -> bool {
@@ -321,13 +323,14 @@ impl Account {
 
     /// Whether the states would overfill that share of the budget even if none had more than its due beside `own`.
     fn is_above_level(&self, percent: usize, own: Usage) -> bool {
-        let usages = self.pool.0.usages.lock();
-        let limit_bytes = self.pool.share_bytes(percent) - self.pool.given_up_bytes(usages.total);
-        let divisor = |usage: &Usage| if usage.cold_standbys > 0 { COLD_STANDBY_DIVISOR } else { 1 };
-        let levelled = |usage: &Usage| usage.cached_bytes.min(own.cached_bytes * divisor(&own) / divisor(usage));
-        let others = usages.each.iter().filter(|(number, _)| **number != self.number);
-        usages.total.cached_bytes - self.usage.cached_bytes + own.cached_bytes > limit_bytes
-            && own.cached_bytes + others.map(|(_, usage)| levelled(usage)).sum::<usize>() > limit_bytes
+        self.pool.0.usages.with(|usages| {
+            let limit_bytes = self.pool.share_bytes(percent) - self.pool.given_up_bytes(usages.total);
+            let divisor = |usage: &Usage| if usage.cold_standbys > 0 { COLD_STANDBY_DIVISOR } else { 1 };
+            let levelled = |usage: &Usage| usage.cached_bytes.min(own.cached_bytes * divisor(&own) / divisor(usage));
+            let others = usages.each.iter().filter(|(number, _)| **number != self.number);
+            usages.total.cached_bytes - self.usage.cached_bytes + own.cached_bytes > limit_bytes
+                && own.cached_bytes + others.map(|(_, usage)| levelled(usage)).sum::<usize>() > limit_bytes
+        })
     }
 
     pub fn backlog_bytes_max(&self) -> usize {
@@ -350,7 +353,7 @@ impl Account {
 impl Drop for Account {
     fn drop(&mut self) {
         self.report(Usage::default());
-        self.pool.0.usages.lock().each.remove(&self.number);
+        self.pool.0.usages.with(|usages| usages.each.remove(&self.number));
     }
 }
 

@@ -2,14 +2,14 @@
 //!
 //! Work that a step waits for, such as a spill or a read, never asks.
 
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_protocol::background::{Allowance, Chore};
+use tarn_threads::{CeilingMutex, Mutex};
 
 /// Work that waits looks this often whether its share has risen.
 const GLANCE: Duration = Duration::from_millis(10);
@@ -31,8 +31,8 @@ pub struct Slack {
 
 #[derive(Debug, Default)]
 struct Account {
-    allowance: Mutex<Allowance>,
-    spent: Mutex<Duration>,
+    allowance: CeilingMutex<Allowance>,
+    spent_ns: AtomicU64,
     /// Whether the event loop has been refused a turn since it last asked when to come back.
     is_awaited: AtomicBool,
     /// How many of its transfers have [`Precedence::Awaited`].
@@ -100,17 +100,17 @@ impl Slack {
 
     /// From now on, `chore` may take so many cores.
     pub fn set_share(&self, chore: Chore, cores: f64) {
-        self.account(chore).allowance.lock().set_share(self.origin.elapsed(), cores);
+        self.account(chore).allowance.with(|it| it.set_share(self.origin.elapsed(), cores));
     }
 
     /// Whether `chore` is not held back at all, as when the job stands still until it is done.
     pub(crate) fn is_unlimited(&self, chore: Chore) -> bool {
-        self.account(chore).allowance.lock().is_unlimited()
+        self.account(chore).allowance.with(|it| it.is_unlimited())
     }
 
     /// All the time that has gone to `chore`.
     pub fn spent(&self, chore: Chore) -> Duration {
-        *self.account(chore).spent.lock()
+        Duration::from_nanos(self.account(chore).spent_ns.load(Relaxed))
     }
 
     fn account(&self, chore: Chore) -> &Account {
@@ -118,12 +118,12 @@ impl Slack {
     }
 
     fn charge(&self, chore: Chore, cost: Duration) {
-        self.account(chore).allowance.lock().charge(self.origin.elapsed(), cost);
-        *self.account(chore).spent.lock() += cost;
+        self.account(chore).allowance.with(|it| it.charge(self.origin.elapsed(), cost));
+        self.account(chore).spent_ns.fetch_add(cost.as_nanos() as u64, Relaxed);
     }
 
     fn wait(&self, chore: Chore) -> Option<Duration> {
-        let wait = self.account(chore).allowance.lock().wait(self.origin.elapsed());
+        let wait = self.account(chore).allowance.with(|it| it.wait(self.origin.elapsed()));
         (!wait.is_zero()).then(|| wait.min(GLANCE))
     }
 }

@@ -74,7 +74,8 @@ impl Spool {
                 fs::remove_file(&segment.path).at(&segment.path)?;
                 // Its blocks are freed as it is closed, and that waits for the disk.
                 let spent = self.segments.pop_front();
-                let _ = thread::Builder::new().name("state-remove".to_owned()).spawn(move || drop(spent));
+                let remover = thread::Builder::new().name("state-remove".to_owned());
+                let _ = tarn_threads::at_ordinary_priority(|| remover.spawn(move || drop(spent)));
             }
             chunk
         } else {

@@ -1,69 +1,54 @@
-//! Background threads.
-//!
-//! A thread is born with the priority of the one that starts it, and may not raise it again.
+//! Pools of background threads.
 
 use crate::error::{At, Result};
-use crate::priority::{NICENESS, gives_way};
-use rustix::process::{getpriority_process, setpriority_process};
-use std::cell::Cell;
 use std::path::Path;
 use std::time::Duration;
+use tarn_threads::{at_ordinary_priority, join_crowd};
 use tokio::runtime::{Builder, Runtime};
 
-/// How long a pool keeps a thread that has no work. Threads take turns, so a few jobs a second would keep for good all
-/// that the worst burst had started, if this were long. Each holds on to freed memory for as long as it lives.
+/// How long an ordinary pool keeps a thread that has no work. Threads take turns, so a few jobs a second would keep for good
+/// all that the worst burst had started, if this were long. Each holds on to freed memory for as long as it lives.
 pub const IDLE_THREAD_TIME_MAX: Duration = Duration::from_millis(500);
-/// Nine such threads weigh as much as one ordinary one.
-const CROWD_NICENESS: i32 = 10;
+/// A lowered thread never ends. It would take the kernel's lock on the address space, which the event loop needs too.
+pub const LOWERED_THREAD_LIFE: Duration = Duration::from_secs(u32::MAX as u64);
 
-thread_local! {
-    static IS_IN_CROWD: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether a thread that this one started would have less than ordinary priority.
-pub(crate) fn is_lowered() -> bool {
-    gives_way() || IS_IN_CROWD.get()
-}
-
-/// Tokio's blocking pool: its threads start when there is work and end when there has been none.
+/// Tokio's blocking pool, whose threads start when there is work.
 pub(crate) struct Threads {
     runtime: Option<Runtime>,
+    is_crowd: bool,
 }
 
 impl Threads {
-    /// For work that steps wait for. One idle thread is kept, to start the others for callers that give way.
+    /// For work that steps wait for.
     pub fn urgent(name: &str, count_max: usize) -> Result<Threads> {
-        Threads::nicer_by(0, name, count_max)
+        Threads::new(name, count_max, false)
     }
 
     /// For work that must not starve, but that on equal terms would starve the loop and the compactions.
     pub fn crowd(name: &str, count_max: usize) -> Result<Threads> {
-        Threads::nicer_by(CROWD_NICENESS, name, count_max)
+        Threads::new(name, count_max, true)
     }
 
-    fn nicer_by(steps: i32, name: &str, count_max: usize) -> Result<Threads> {
-        let own = getpriority_process(None).unwrap_or(0);
-        let niceness = (own + steps).min(NICENESS - 1).max(own);
+    fn new(name: &str, count_max: usize, is_crowd: bool) -> Result<Threads> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name(name)
             .max_blocking_threads(count_max)
-            .thread_keep_alive(IDLE_THREAD_TIME_MAX)
-            .on_thread_start(move || {
-                let _ = setpriority_process(None, niceness);
-                IS_IN_CROWD.set(steps > 0);
-            })
+            .thread_keep_alive(if is_crowd { LOWERED_THREAD_LIFE } else { IDLE_THREAD_TIME_MAX })
             .build();
-        Ok(Threads { runtime: Some(runtime.at(Path::new(name))?) })
+        Ok(Threads { runtime: Some(runtime.at(Path::new(name))?), is_crowd })
     }
 
     pub fn run(&self, work: impl FnOnce() + Send + 'static) {
         let runtime = self.runtime.as_ref().expect("it is there until it is dropped");
-        if is_lowered() {
-            runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
-        } else {
-            runtime.spawn_blocking(work);
-        }
+        at_ordinary_priority(|| {
+            if self.is_crowd {
+                // The pool's threads hold its lock between jobs, so the runtime's own thread waits for that in the caller's place.
+                runtime.spawn(async { drop(tokio::task::spawn_blocking(|| (join_crowd(), work()))) });
+            } else {
+                runtime.spawn_blocking(work);
+            }
+        });
     }
 }
 
@@ -79,7 +64,9 @@ impl Drop for Threads {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rustix::process::getpriority_process;
     use std::sync::mpsc;
+    use tarn_threads::is_lowered;
 
     fn niceness() -> i32 {
         getpriority_process(None).unwrap()
@@ -115,7 +102,7 @@ mod tests {
             let (asker, asked) = (Threads::crowd("crowd", 1).unwrap(), urgent.clone());
             asker.run(move || {
                 if gives_way {
-                    crate::give_way();
+                    tarn_threads::give_way();
                 }
                 let was_lowered = is_lowered();
                 asked.run(move || reply.send((was_lowered, niceness())).unwrap());

@@ -27,7 +27,6 @@ mod source;
 mod task;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -43,6 +42,7 @@ use tarn_runtime::monitor::counters::Counters;
 use tarn_runtime::settings::Settings;
 use tarn_runtime::threads;
 use tarn_state::Pool;
+use tarn_threads::{CeilingMutex, Mutex};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -65,7 +65,7 @@ pub(crate) struct Process {
     read_ahead: Arc<source::read_ahead::ReadAhead>,
     inbox: inbox::Inbox,
     counters: Counters,
-    pending_metrics: Mutex<metrics::gauges::PendingMetrics>,
+    pending_metrics: CeilingMutex<metrics::gauges::PendingMetrics>,
     health: Mutex<metrics::http::Health>,
     /// The least time between a source's small fetches, which follows the pacer.
     fetch_interval: Mutex<Duration>,
@@ -94,7 +94,7 @@ pub(crate) struct Process {
     ledger: Handle,
     lookups: Handle,
     transfers: Handle,
-    bulk: Handle,
+    bulk: threads::Bulk,
 }
 
 impl Process {
@@ -121,7 +121,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         // If it is refused, the worker only takes more memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::lookups_runtime()?, threads::bulk_runtime()?);
+    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::lookups_runtime()?, threads::Bulk::new()?);
     let _inside = stores.enter();
     let job = Job::new(settings, program.clone())?;
     lookups.block_on(async { program.warm_up() });
@@ -162,7 +162,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         uploaded_bytes: Arc::default(),
         ledger_scans: Default::default(),
         counters: Counters::default(),
-        pending_metrics: Mutex::default(),
+        pending_metrics: CeilingMutex::default(),
         health: Mutex::default(),
         fetch_interval: Mutex::new(job.settings.flush_interval),
         taken_over_at: Mutex::new(std::time::Instant::now()),
@@ -198,6 +198,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _serving = stores.block_on(upgrade::take_over(&process.job, serve))?;
     let coordinators = net::coordinator_client::CoordinatorClient::start(process.clone())?;
     let _heeding = threads::BackgroundTask::start(&stores, heed(process.clone(), signal(SignalKind::terminate())?));
+    tarn_threads::become_event_loop();
     event_loop::run(process, notes, coordinators)
 }
 

@@ -3,7 +3,6 @@
 //! Files are fetched and loaded beside the event loop. A copy of each stays in the worker's folder, for the next process.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -17,6 +16,7 @@ use tarn_runtime::job::Job;
 use tarn_runtime::models::ChoicesRecord;
 use tarn_runtime::refusal::Refusal;
 use tarn_state::Checkpoints;
+use tarn_threads::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 

@@ -9,9 +9,9 @@ use crate::{FRUGAL_BELOW_BYTES, Process};
 use anyhow::{Context, Result};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_runtime::threads;
+use tarn_runtime::threads::{self, BackgroundTask};
 use tarn_state::Chore;
-use tokio::task::JoinHandle;
+use tokio::task::spawn_blocking;
 
 /// The allocator gives its memory to one size of object at a time, in chunks a little larger than this.
 const BLOCK_BYTES: usize = 31 << 20;
@@ -41,11 +41,12 @@ fn tend(process: Arc<Process>) {
         process.job.program.keep_freed_memory((!has_room).then_some(if is_frugal { Duration::ZERO } else { INTERVAL }));
         if is_busy
             && has_room
-            && touching.as_ref().is_none_or(JoinHandle::is_finished)
+            && touching.as_ref().is_none_or(BackgroundTask::is_finished)
             && growth.is_touch_due(resident_bytes.unwrap_or(0))
         {
             let slack = process.pool.slack().clone();
-            touching = Some(process.bulk.spawn_blocking(move || slack.run(Chore::Compaction, touch_blocks)));
+            let touch = move || slack.run(Chore::Compaction, touch_blocks);
+            touching = Some(process.bulk.start(async { drop(spawn_blocking(touch).await) }));
         }
         std::thread::sleep(INTERVAL);
     }

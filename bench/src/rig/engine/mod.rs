@@ -205,8 +205,27 @@ impl Engine {
         usage::listening_addresses(&self.pids()?)
     }
 
+    /// Each eviction with the leader's evidence, and each standstill of an event loop with what that waited for.
+    pub fn stalls(&self) -> Vec<String> {
+        self.lines_with(&["evicted in epoch", "the event loop has stood still"])
+    }
+
+    /// The bugs that its processes have logged themselves.
+    pub fn logged_bugs(&self) -> Vec<String> {
+        [self.panics(), self.lines_with(&["which is a bug in Tarn"])].concat()
+    }
+
+    fn lines_with(&self, phrases: &[&str]) -> Vec<String> {
+        let lines_of = |path: PathBuf| {
+            let log = read_log(&path);
+            let found = log.lines().filter(|line| phrases.iter().any(|phrase| line.contains(phrase)));
+            Vec::from_iter(found.map(|line| format!("{}: {line}", path.display())))
+        };
+        self.processes.logs().into_iter().flat_map(lines_of).collect()
+    }
+
     /// The first panic in each of its processes' logs.
-    pub fn panics(&self) -> Vec<String> {
+    fn panics(&self) -> Vec<String> {
         let first_panic = |path: PathBuf| {
             let log = read_log(&path);
             let lines: Vec<_> = log.lines().skip_while(|line| !line.contains("panicked at")).take(2).collect();

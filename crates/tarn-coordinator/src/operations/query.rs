@@ -33,7 +33,7 @@ pub(crate) struct Shared {
     /// The last reading of the control store, and when it began.
     reading: tokio::sync::Mutex<Option<(Instant, Arc<Record>)>>,
     /// Connections to workers, each with the time of its last answer.
-    idle: parking_lot::Mutex<Vec<(WorkerId, Instant, Socket)>>,
+    idle: tarn_threads::Mutex<Vec<(WorkerId, Instant, Socket)>>,
 }
 
 impl Shared {

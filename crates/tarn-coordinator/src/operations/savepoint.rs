@@ -6,7 +6,6 @@ use super::admin::{Outcome, under_way};
 use crate::{CoordinatorLoop, Process};
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -21,6 +20,7 @@ use tarn_runtime::job::plan_of;
 use tarn_runtime::net::InputHold;
 use tarn_runtime::starting_offsets::Starting;
 use tarn_runtime::status::{Answer, SavepointStatus};
+use tarn_threads::CeilingMutex;
 
 /// How long no checkpoint is removed after the command was last heard of.
 const PIN_TIME: Duration = Duration::from_secs(10);
@@ -29,7 +29,7 @@ const CALLS_AT_ONCE: usize = 64;
 /// What a coordinator keeps for the savepoints that are being taken.
 #[derive(Default)]
 pub(crate) struct Savepoints {
-    pinned_at: Mutex<Option<Instant>>,
+    pinned_at: CeilingMutex<Option<Instant>>,
     state: OnceLock<serde_json::Value>,
     /// The last answer of [`unread_starts`], with its checkpoint. The command pins several times a second.
     starts: tokio::sync::Mutex<(Tick, BTreeMap<String, Input>)>,
@@ -39,11 +39,11 @@ pub(crate) struct Savepoints {
 
 impl Savepoints {
     pub fn are_being_read(&self) -> bool {
-        self.pinned_at.lock().is_some_and(|at| at.elapsed() < PIN_TIME)
+        self.pinned_at.get().is_some_and(|at| at.elapsed() < PIN_TIME)
     }
 
     pub fn status(&self) -> Option<SavepointStatus> {
-        let age = self.pinned_at.lock().map(|at| at.elapsed())?;
+        let age = self.pinned_at.get().map(|at| at.elapsed())?;
         Some(SavepointStatus { read_ms_ago: age.as_millis() as u64, pinned: age < PIN_TIME })
     }
 }
@@ -51,7 +51,7 @@ impl Savepoints {
 /// Keeps the last checkpoint of `record`, and all later ones, for a while.
 pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
     let (job, Record { assignment, progress, .. }) = (&process.job, record);
-    *process.savepoints.pinned_at.lock() = Some(Instant::now());
+    process.savepoints.pinned_at.replace(Some(Instant::now()));
     // The command may have another working directory.
     let absolute = |url: &str| match url.contains("://") {
         true => Ok(url.to_owned()),

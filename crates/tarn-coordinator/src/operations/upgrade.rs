@@ -4,7 +4,6 @@ use super::admin::{Outcome, done};
 use super::resuming::explain_failure;
 use crate::{CoordinatorLoop, Process};
 use axum::http::StatusCode;
-use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,6 +12,7 @@ use tarn_protocol::{Epoch, JobPhase, Record, Tick, Version};
 use tarn_runtime::admission::Build;
 use tarn_runtime::admission::upgrade::Successor;
 use tarn_runtime::status::Answer;
+use tarn_threads::Mutex;
 use tokio::io::AsyncReadExt;
 
 /// A refusal that is older than this is taken to be of an earlier attempt.

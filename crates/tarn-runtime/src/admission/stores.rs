@@ -21,7 +21,6 @@ use anyhow::{Result, anyhow};
 use futures::StreamExt;
 use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
@@ -30,6 +29,7 @@ use tarn_connectors::retry::Backoff;
 use tarn_connectors::transport::Socket;
 use tarn_connectors::{ClaimStore, Error};
 use tarn_protocol::{CoordinatorId, Record};
+use tarn_threads::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 

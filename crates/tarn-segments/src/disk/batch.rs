@@ -14,8 +14,10 @@ const THREADS: usize = 32;
 const READS_PER_THREAD_MIN: usize = 4;
 
 static READERS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
-    let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "segment-read".to_owned());
-    threads.build().expect("threads can be started")
+    tarn_threads::at_ordinary_priority(|| {
+        let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "segment-read".to_owned());
+        threads.build().expect("threads can be started")
+    })
 });
 
 /// A range to read.

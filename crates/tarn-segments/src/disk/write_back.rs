@@ -4,11 +4,12 @@
 //! since the last. Whoever else needs that disk, such as a broker or the log of `tarn run`, would queue behind gigabytes. See
 //! `journal/sharing-a-disk.md`.
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use tarn_threads::Mutex;
 
 /// A disk of 150 MB a second writes this in 7 ms, and a fast one spends little of its time between two.
 const PIECE_BYTES: u64 = 1 << 20;

@@ -27,13 +27,14 @@ use crate::list::FileInfo;
 use crate::remote::{Contents, RemoteRange};
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use parking_lot::Mutex;
 use resident::Residents;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
+use tarn_threads::{CeilingMutex, Mutex};
 
 /// One file of a store. While anyone holds it, its [`Folder`] does not remove the file.
 pub struct Segment {
@@ -41,7 +42,9 @@ pub struct Segment {
     /// Views that are loaded hold its tail, and share that through this.
     residents: Mutex<Residents>,
     /// `None` while the file is not here.
-    local: Mutex<Option<Local>>,
+    local: CeilingMutex<Option<Local>>,
+    /// The same, for those who ask it of every file.
+    is_here: AtomicBool,
     /// Held while the file is put at its path, judged there or removed from there.
     placing: Mutex<()>,
     path: PathBuf,
@@ -61,7 +64,8 @@ impl Segment {
         Segment {
             info,
             residents: Mutex::default(),
-            local: Mutex::default(),
+            local: CeilingMutex::default(),
+            is_here: false.into(),
             placing: Mutex::default(),
             path,
             folder: folder.clone(),
@@ -80,19 +84,29 @@ impl Segment {
 
     /// Whether it is on the local disk. Until then, reads go to the folder's [`Remote`](crate::Remote).
     pub fn is_here(&self) -> bool {
-        self.local.lock().is_some()
+        self.is_here.load(SeqCst)
+    }
+
+    /// The caller holds `placing`.
+    fn set_here(&self, is_here: bool) {
+        self.local.with(|local| {
+            *local = is_here.then(Local::default);
+            self.is_here.store(is_here, SeqCst);
+        });
     }
 
     /// The local file, if it is here.
     fn open(&self, keeps: bool) -> Result<Option<Arc<LocalFile>>> {
-        let Some(local) = &mut *self.local.lock() else { return Ok(None) };
-        let file = local.open.upgrade().map_or_else(|| self.open_anew().map(Arc::new), Ok);
-        let file = file.map_err(|error| self.blame(error))?;
-        local.open = Arc::downgrade(&file);
-        if keeps && local.kept.is_none() {
-            local.kept = Kept::new(&file);
-        }
-        Ok(Some(file))
+        self.local.with(|local| {
+            let Some(local) = local else { return Ok(None) };
+            let file = local.open.upgrade().map_or_else(|| self.open_anew().map(Arc::new), Ok);
+            let file = file.map_err(|error| self.blame(error))?;
+            local.open = Arc::downgrade(&file);
+            if keeps && local.kept.is_none() {
+                local.kept = Kept::new(&file);
+            }
+            Ok(Some(file))
+        })
     }
 
     /// The same, and the file stays open for the next read.
@@ -135,7 +149,7 @@ impl Segment {
         let FileInfo { size_bytes, checksum, .. } = self.info;
         let found = local.metadata().at(&self.path)?;
         if found.len() == size_bytes && (found.permissions().readonly() || self.checksum_of(&local)? == checksum) {
-            *self.local.lock() = Some(Local::default());
+            self.set_here(true);
             return Ok(());
         }
         crate::folder::remove(&self.path)
@@ -251,7 +265,7 @@ impl Segment {
     /// Removes the local file, as when it is damaged, so that the segment is missing until it is fetched again. Blocks.
     pub fn discard(&self) -> Result<()> {
         let _placing = self.placing.lock();
-        *self.local.lock() = None;
+        self.set_here(false);
         crate::folder::remove(&self.path)
     }
 
@@ -273,7 +287,7 @@ impl Segment {
         let _placing = self.placing.lock();
         if !self.is_here() {
             output.rename(&self.path)?;
-            *self.local.lock() = Some(Local::default());
+            self.set_here(true);
         }
         Ok(())
     }

@@ -6,7 +6,6 @@
 //! A connection is served by the runtime that opened it, so there is a pool for each priority. With one pool, a restore would
 //! download through the connections that uploads had left, and so at their low priority.
 
-use crate::priority::gives_way;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
@@ -15,6 +14,7 @@ use std::io;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+use tarn_threads::gives_way;
 
 /// The library does not show how much of a body has been sent. The kernel ends a connection that takes no bytes for 30 s, but
 /// cannot tell that a store which has them all will never answer. So a request may take one more silence for each so many bytes.

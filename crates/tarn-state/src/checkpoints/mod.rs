@@ -76,7 +76,6 @@ use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
 #[cfg(feature = "s3")]
 use object_store::{aws::AmazonS3Builder, azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder};
-use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -84,6 +83,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 use tarn_protocol::{TaskId, Tick};
+use tarn_threads::Mutex;
 use tokio::sync::Semaphore;
 
 /// Files move in pieces of this size. S3 takes none under 5 MiB.

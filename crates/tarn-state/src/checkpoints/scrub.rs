@@ -12,10 +12,10 @@ use crate::error::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path as ObjectPath;
-use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
+use tarn_threads::Mutex;
 
 /// An object whose tag stays the same is read back no more often than this.
 const REREAD_INTERVAL: Duration = Duration::from_secs(3600);

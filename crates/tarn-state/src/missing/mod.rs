@@ -14,9 +14,9 @@ pub use yielding::Awaited;
 pub(crate) use yielding::Yielding;
 
 use crate::{Name, Remote, Segment, StoredPart};
-use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock, Weak};
 use tarn_segments::{Backlogged, RemoteRange, Reply};
+use tarn_threads::Mutex;
 use tokio::runtime::Handle;
 
 /// Serves a [`Folder`](crate::Folder)'s missing files out of checkpoints.

@@ -4,8 +4,8 @@
 //! So a state that lacks files takes steps only while reads are being answered. When it has none to make, it makes one up.
 
 use super::Store;
-use parking_lot::Mutex;
 use std::time::{Duration, Instant};
+use tarn_threads::Mutex;
 
 const PROBE_AFTER: Duration = Duration::from_millis(250);
 const LOST_AFTER: Duration = Duration::from_secs(1);

@@ -4,9 +4,9 @@
 //! snapshot of which the checkpoint store has nearly all. The runs are held as they were written, since merges mix them with older ones.
 
 use crate::state::Mark;
-use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use tarn_segments::View;
+use tarn_threads::Mutex;
 
 /// See [`State::graft`](crate::State::graft). Dropping it lets the runs go.
 #[derive(Clone, Default)]

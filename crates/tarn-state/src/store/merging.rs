@@ -18,7 +18,7 @@ const STEP_BYTES: usize = 256 << 10;
 
 impl Shared {
     fn is_awaited(&self) -> bool {
-        self.queue.lock().awaits_merges
+        self.queue.with(|queue| queue.awaits_merges)
     }
 
     fn may_merge(&self) -> bool {
@@ -76,13 +76,13 @@ impl Shared {
     /// Waits until the store can take another run.
     pub(super) fn await_merges(self: &Arc<Shared>, changing: &mut MutexGuard<'_, Changing>) -> Result<()> {
         while self.check().is_ok() && self.segments.is_behind() {
-            self.queue.lock().awaits_merges = true;
+            self.queue.with(|queue| queue.awaits_merges = true);
             self.start_merging(changing);
             if changing.is_merging {
                 self.merged.wait(changing);
             }
         }
-        self.queue.lock().awaits_merges = false;
+        self.queue.with(|queue| queue.awaits_merges = false);
         self.check()
     }
 }

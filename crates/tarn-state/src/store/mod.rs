@@ -20,13 +20,14 @@ use crate::pool::Pool;
 use crate::snapshot::{Promise, Snapshot};
 use crate::state::Mark;
 use crate::sweep::Progress;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Condvar;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 use tarn_segments::{Budget, Folder, Stats, View};
+use tarn_threads::{CeilingMutex, Mutex};
 use trail::Trail;
 
 /// With this many batches waiting, steps are changing rows that sweeps are owed faster than the disk takes them.
@@ -84,17 +85,17 @@ pub(crate) struct Store(Arc<Shared>);
 struct Shared {
     pool: Pool,
     segments: tarn_segments::Store,
-    queue: Mutex<Queue>,
+    queue: CeilingMutex<Queue>,
     /// Held from a change of the files until that is published.
     changing: Mutex<Changing>,
     merged: Condvar,
     /// The view is exactly what the counts say.
-    published: Mutex<(Written, Arc<View>)>,
+    published: CeilingMutex<(Written, Arc<View>)>,
     /// False only if that view has all its files.
     may_lack_files: AtomicBool,
     contact: Arc<contact::Contact>,
     readings: Mutex<reading::Queue>,
-    trail: Arc<Mutex<Trail>>,
+    trail: Arc<CeilingMutex<Trail>>,
     /// Whether the state is a primary's.
     leads: AtomicBool,
     /// Whether it merges only what it must until its next checkpoint, which a whole job is waiting for.
@@ -126,6 +127,12 @@ struct Queue {
     awaits_merges: bool,
 }
 
+impl Queue {
+    fn needs_haste(&self) -> bool {
+        self.is_urgent || self.count >= JOBS_URGENT
+    }
+}
+
 struct Tidy(Pool, Folder);
 
 impl Drop for Tidy {
@@ -147,10 +154,10 @@ impl Store {
         Store(Arc::new(Shared {
             pool: pool.clone(),
             segments,
-            queue: Mutex::default(),
+            queue: CeilingMutex::default(),
             changing: Mutex::default(),
             merged: Condvar::new(),
-            published: Mutex::new((written, Arc::new(view))),
+            published: CeilingMutex::new((written, Arc::new(view))),
             may_lack_files: AtomicBool::new(false),
             contact: Arc::default(),
             readings: Mutex::default(),
@@ -165,17 +172,17 @@ impl Store {
     /// Gives a store that has had no jobs the files of a snapshot. Blocks.
     pub fn adopt(&self, snapshot: &Snapshot) -> Result<()> {
         self.0.segments.switch(snapshot.view().unloaded())?;
-        snapshot.fingerprints().for_each(|list| self.0.trail.lock().add_base(list));
+        snapshot.fingerprints().for_each(|list| self.0.trail.with(|trail| trail.add_base(list)));
         self.0.publish(|_| ())
     }
 
     /// Whether the changes that it is given next are likely to stay on its [trail].
     pub fn keeps_trail(&self) -> bool {
-        self.0.trail.lock().is_worthwhile()
+        self.0.trail.with(|trail| trail.is_worthwhile())
     }
 
     pub fn clear_trail(&self) {
-        self.0.trail.lock().clear();
+        self.0.trail.with(Trail::clear);
     }
 
     /// See [`tarn_segments::Store::is_full_of_patches`].
@@ -196,19 +203,19 @@ impl Store {
     }
 
     pub fn submit(&self, job: Job) {
-        let mut queue = self.0.queue.lock();
         self.0.pool.jobs_queued().fetch_add(1, Relaxed);
-        queue.is_urgent = matches!(job, Job::Load) || queue.is_urgent && !matches!(job, Job::Unload);
-        queue.count += 1;
-        queue.size_bytes += job.size_bytes();
-        queue.jobs.push_back(job);
-        if queue.count == 1 {
-            self.0.clone().schedule(&queue);
-        }
+        let turn = self.0.queue.with(|queue| {
+            queue.is_urgent = matches!(job, Job::Load) || queue.is_urgent && !matches!(job, Job::Unload);
+            queue.count += 1;
+            queue.size_bytes += job.size_bytes();
+            queue.jobs.push_back(job);
+            (queue.count == 1).then(|| queue.needs_haste())
+        });
+        turn.into_iter().for_each(|needs_haste| self.0.clone().schedule(needs_haste));
     }
 
     pub fn jobs_queued(&self) -> usize {
-        self.0.queue.lock().count
+        self.0.queue.with(|queue| queue.count)
     }
 
     /// The jobs of all the worker's states together.
@@ -222,7 +229,7 @@ impl Store {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.0.queue.lock().size_bytes
+        self.0.queue.with(|queue| queue.size_bytes)
     }
 
     pub fn written(&self) -> Written {
@@ -231,8 +238,7 @@ impl Store {
 
     /// Its rows as of now, and how many pieces of the backlog those include.
     pub fn view(&self) -> (Arc<View>, u64) {
-        let (written, view) = &*self.0.published.lock();
-        (view.clone(), written.pieces)
+        self.0.published.with(|(written, view)| (view.clone(), written.pieces))
     }
 
     /// It costs next to nothing once they are all here.
@@ -242,13 +248,11 @@ impl Store {
 
     /// Files come by another way than its jobs, so this must be called now and then.
     pub fn look_for_arrival(&self) {
-        if self.0.may_lack_files.load(Relaxed) {
-            let published = self.0.published.lock();
-            if published.1.has_all_files() {
-                self.0.may_lack_files.store(false, Relaxed);
-                drop(published);
-                self.submit(Job::Arrival);
-            }
+        let may_lack_files = &self.0.may_lack_files;
+        if may_lack_files.load(Relaxed)
+            && self.0.published.with(|(_, view)| view.has_all_files() && may_lack_files.swap(false, Relaxed))
+        {
+            self.submit(Job::Arrival);
         }
     }
 
@@ -276,15 +280,15 @@ impl Shared {
     }
 
     fn written(&self) -> Written {
-        self.published.lock().0
+        self.published.with(|(written, _)| *written)
     }
 
     /// One job at a turn, so that a busy state does not keep a thread from the others.
-    fn schedule(self: Arc<Shared>, queue: &Queue) {
+    fn schedule(self: Arc<Shared>, needs_haste: bool) {
         let pool = self.pool.clone();
-        let is_urgent = queue.is_urgent || queue.count >= JOBS_URGENT || pool.slack().is_unlimited(Chore::Checkpoint);
+        let is_urgent = needs_haste || pool.slack().is_unlimited(Chore::Checkpoint);
         let turn = move || {
-            let job = self.queue.lock().jobs.pop_front().expect("each turn is scheduled for a job");
+            let job = self.queue.with(|queue| queue.jobs.pop_front()).expect("each turn is scheduled for a job");
             let size_bytes = job.size_bytes();
             // A batch takes several times as long to write as to gather, and the sweep's next turn must wait for both.
             let outcome = match job {
@@ -294,13 +298,13 @@ impl Shared {
             if let Err(error) = outcome {
                 let _ = self.failure.set(error);
             }
-            let mut queue = self.queue.lock();
             self.pool.jobs_queued().fetch_sub(1, Relaxed);
-            queue.count -= 1;
-            queue.size_bytes -= size_bytes;
-            if queue.count > 0 {
-                self.clone().schedule(&queue);
-            }
+            let turn = self.queue.with(|queue| {
+                queue.count -= 1;
+                queue.size_bytes -= size_bytes;
+                (queue.count > 0).then(|| queue.needs_haste())
+            });
+            turn.into_iter().for_each(|needs_haste| self.clone().schedule(needs_haste));
         };
         if is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
     }
@@ -328,7 +332,7 @@ impl Shared {
             }
             Job::Clear { has_news } => {
                 if has_news {
-                    self.trail.lock().clear();
+                    self.trail.with(Trail::clear);
                 }
                 self.segments.clear();
                 changing.grafting.end();
@@ -336,7 +340,7 @@ impl Shared {
                 self.publish(|_| ())?;
             }
             Job::Purge(purge) => {
-                self.trail.lock().clear();
+                self.trail.with(Trail::clear);
                 changing.grafting.end();
                 changing.purges.add(purge);
             }
@@ -393,7 +397,8 @@ impl Shared {
                 let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
                 self.segments.switch(view.clone())?;
                 changing.grafting.end();
-                self.trail.lock().restart(snapshot.list().fingerprint(), &view, own_runs);
+                let list = snapshot.list().fingerprint();
+                self.trail.with(|trail| trail.restart(list, &view, own_runs));
                 changing.purges.restart();
                 self.publish(|written| (written.followed, written.pieces) = (mark, before.pieces.max(mark.pieces)))?;
             }
@@ -405,7 +410,7 @@ impl Shared {
     fn append_news(&self, records: &[u8]) -> Result<()> {
         self.segments.append(records)?;
         let (view, tail_bytes_max) = (self.segments.view(), self.segments.budget().memory_bytes);
-        self.trail.lock().add_run(&view, tail_bytes_max);
+        self.trail.with(|trail| trail.add_run(&view, tail_bytes_max));
         Ok(())
     }
 
@@ -414,10 +419,12 @@ impl Shared {
         let view = Arc::new(self.segments.view());
         let mut written = Written { stats: view.stats(), ..self.written() };
         note(&mut written);
-        let (lacks_files, mut published) = (!view.has_all_files(), self.published.lock());
-        self.may_lack_files.store(lacks_files, Relaxed);
-        let former = std::mem::replace(&mut *published, (written, view.clone()));
-        drop((published, former));
+        let lacks_files = !view.has_all_files();
+        let former = self.published.with(|published| {
+            self.may_lack_files.store(lacks_files, Relaxed);
+            std::mem::replace(published, (written, view.clone()))
+        });
+        drop(former);
         Ok(view.folder().remove_released()?)
     }
 }

@@ -9,11 +9,12 @@ use super::contact::Contact;
 use crate::backlog::Backlog;
 use crate::error::{Error, Result};
 use crate::pool::Pool;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Condvar;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tarn_segments::{Bodies, Fetched, Lacking, Record, View};
+use tarn_threads::Mutex;
 
 /// A thread that waits for another machine shows this often that it is alive.
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(10);

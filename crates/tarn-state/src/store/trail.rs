@@ -4,11 +4,11 @@
 //! But it has an earlier snapshot, a *base*, and that base with the runs since has the same rows. So those runs are all that
 //! the worker must be sent. The trail holds them, and none of a base's own files.
 
-use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_segments::{Fingerprint, View};
+use tarn_threads::CeilingMutex;
 
 /// How long a base is kept once a checkpoint has followed it. Placement waits 70 s for a worker to return.
 const RETURN_PATIENCE: Duration = Duration::from_secs(90);
@@ -39,7 +39,7 @@ struct Base {
 /// Where a snapshot lies on its store's trail. It holds no file.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Place {
-    trail: Weak<Mutex<Trail>>,
+    trail: Weak<CeilingMutex<Trail>>,
     next_run: u64,
 }
 
@@ -70,15 +70,21 @@ impl Trail {
     }
 
     /// As [`add_base`](Trail::add_base), for one of its own snapshots.
-    pub fn add_snapshot(trail: &Arc<Mutex<Trail>>, list: Fingerprint, is_checkpoint: bool, now: Instant) -> Place {
-        let mut this = trail.lock();
-        this.is_outrun = this.bases.is_empty();
-        if is_checkpoint {
-            this.bases.iter_mut().for_each(|base| _ = base.replaced_at.get_or_insert(now));
-        }
-        this.add_base(list);
-        this.expire(now);
-        Place { trail: Arc::downgrade(trail), next_run: this.end() }
+    pub fn add_snapshot(
+        trail: &Arc<CeilingMutex<Trail>>,
+        list: Fingerprint,
+        is_checkpoint: bool,
+        now: Instant,
+    ) -> Place {
+        trail.with(|this| {
+            this.is_outrun = this.bases.is_empty();
+            if is_checkpoint {
+                this.bases.iter_mut().for_each(|base| _ = base.replaced_at.get_or_insert(now));
+            }
+            this.add_base(list);
+            this.expire(now);
+            Place { trail: Arc::downgrade(trail), next_run: this.end() }
+        })
     }
 
     /// The store has been given the last run of `view`. Whoever is sent runs has their tails in memory, hence `tail_bytes_max`.
@@ -122,11 +128,11 @@ impl Trail {
 impl Place {
     /// The latest of these bases that the trail leads here from, and a view that has only the runs on the way.
     pub fn runs_since(&self, bases: &[Fingerprint], empty: View) -> Option<(Fingerprint, View)> {
-        let trail = self.trail.upgrade()?;
-        let trail = trail.lock();
-        let base = trail.bases.iter().rfind(|base| base.next_run <= self.next_run && bases.contains(&base.list))?;
-        let runs = trail.runs.range((base.next_run - trail.first) as usize..(self.next_run - trail.first) as usize);
-        Some((base.list, runs.fold(empty, |view, run| view.with_runs_of(run))))
+        self.trail.upgrade()?.with(|trail| {
+            let base = trail.bases.iter().rfind(|base| base.next_run <= self.next_run && bases.contains(&base.list))?;
+            let runs = trail.runs.range((base.next_run - trail.first) as usize..(self.next_run - trail.first) as usize);
+            Some((base.list, runs.fold(empty, |view, run| view.with_runs_of(run))))
+        })
     }
 }
 
@@ -137,7 +143,7 @@ mod tests {
 
     struct Rig {
         store: Store,
-        trail: Arc<Mutex<Trail>>,
+        trail: Arc<CeilingMutex<Trail>>,
         began: Instant,
         _dir: tempfile::TempDir,
     }
@@ -155,7 +161,7 @@ mod tests {
             let mut batch = Vec::new();
             (0..kilobytes).for_each(|key| record::write_whole(&mut batch, &key.to_le_bytes(), &[1; 1000]));
             self.store.append(&batch).unwrap();
-            self.trail.lock().add_run(&self.store.view(), tail_bytes_max);
+            self.trail.with(|trail| trail.add_run(&self.store.view(), tail_bytes_max));
         }
 
         fn snapshot(&self, is_checkpoint: bool, at_seconds: u64) -> (Fingerprint, Place) {
@@ -177,7 +183,7 @@ mod tests {
             rig.runs(base, &rig.snapshot(is_checkpoint, at_seconds).1)
         });
         assert_eq!(runs, [Some(1), Some(2), Some(3), None]);
-        assert_eq!(rig.trail.lock().runs.len(), 2);
+        assert_eq!(rig.trail.with(|trail| trail.runs.len()), 2);
     }
 
     #[test]
@@ -187,7 +193,7 @@ mod tests {
             let (base, _) = rig.snapshot(true, 0);
             rig.append(kilobytes, tail_bytes_max);
             assert_eq!(rig.runs(base, &rig.snapshot(true, 1).1), runs);
-            assert_eq!(rig.trail.lock().runs.len(), runs.unwrap_or(0));
+            assert_eq!(rig.trail.with(|trail| trail.runs.len()), runs.unwrap_or(0));
         }
     }
 

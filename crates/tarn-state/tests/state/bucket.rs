@@ -305,7 +305,7 @@ fn a_download_never_uses_a_connection_that_was_opened_at_low_priority() {
         }
     });
     // Each runtime is kept, and so are its connections.
-    let _runtimes = [tarn_state::give_way, || ()].map(|start| {
+    let _runtimes = [tarn_threads::give_way, || ()].map(|start| {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let (runtime, store) =
             (builder.worker_threads(1).enable_all().on_thread_start(start).build().unwrap(), store.clone());

@@ -39,6 +39,8 @@ pub(crate) struct Upload {
 
 pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Upload) {
     let Upload { primary, id: SnapshotId { tick: cut, task, .. }, kept, part, base, scrub } = upload;
+    // The event loop sends the base, and must not wake a task of a lowered runtime.
+    let base = run_on(&process.transfers, base);
     let (Ok(snapshot), Ok(base)) = (unless_disk(kept.await), base.await) else { return };
     let uploaded = async {
         // A part in a store that no other worker sees would make the checkpoint seem complete.
@@ -49,7 +51,7 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Up
     };
     match process.doubts.during(Store::Checkpoints, uploaded).await {
         Ok(()) => {
-            process.pending_metrics.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);
+            process.pending_metrics.with(|it| it.uploaded(cut, snapshot.size_bytes() + part.len() as u64));
             process.inbox.done(Event::Uploaded(primary, cut));
         }
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),

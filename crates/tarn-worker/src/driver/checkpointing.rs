@@ -64,9 +64,9 @@ impl Checkpointing for WorkerDriver {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
         let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());
-        let (store, runtime) = match self.awaits_checkpoint {
-            true => (store, self.process.transfers.clone()),
-            false => (store.with_scrub_over(process.job.settings.checkpoint_interval), self.process.bulk.clone()),
+        let store = match self.awaits_checkpoint {
+            true => store,
+            false => store.with_scrub_over(process.job.settings.checkpoint_interval),
         };
         let store = store.with_slack(process.pool.slack().clone());
         let store = store.reserving(process.snapshots.files_in_transit(primary.task));
@@ -76,7 +76,11 @@ impl Checkpointing for WorkerDriver {
         let store = if self.is_verifying_stop { store.with_full_scrub() } else { store };
         let upload = Upload { primary, id, kept, part, base, scrub };
         let upload = keeping.then(move |()| store_io::upload(process, store, upload));
-        self.uploads.start(primary.task, BackgroundTask::start(&runtime, upload), name_base);
+        let upload = match self.awaits_checkpoint {
+            true => BackgroundTask::start(&self.process.transfers, upload),
+            false => self.process.bulk.start(upload),
+        };
+        self.uploads.start(primary.task, upload, name_base);
     }
 
     fn name_base(&mut self, task: TaskId, base: Tick) {

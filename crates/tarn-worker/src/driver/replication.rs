@@ -108,9 +108,8 @@ impl Replication for WorkerDriver {
             return;
         }
         let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
-        let follow = move |mark| {
-            Some(BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark)))
-        };
+        let follow =
+            move |mark| Some(process.bulk.start(snapshot_copy::follow(process.clone(), standby, source, mark)));
         self.follow_when_applied(standby, checkpoint, Box::new(follow));
     }
 

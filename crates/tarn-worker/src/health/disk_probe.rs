@@ -6,7 +6,6 @@
 //! A disk that also keeps a task from doing anything holds up output. The leader blames it only if other workers' disks are
 //! far quicker, since all may have the same one. So while the job is late, every worker tries its disk at each review.
 
-use parking_lot::Mutex;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -16,6 +15,7 @@ use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 use tarn_protocol::message::DiskWait;
 use tarn_runtime::threads;
+use tarn_threads::Mutex;
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk that is only busy can take many seconds over a sync.

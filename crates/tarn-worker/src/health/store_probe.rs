@@ -3,7 +3,6 @@
 
 use crate::Process;
 use anyhow::Result;
-use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -12,6 +11,7 @@ use tarn_protocol::message::{Store, StoreReach};
 use tarn_protocol::worker::StoreWatch;
 use tarn_runtime::job::Job;
 use tarn_runtime::stores::{Greeter, separate_log, tables};
+use tarn_threads::{CeilingMutex, Mutex};
 use tokio::task::JoinSet;
 
 /// Later greetings wait for one of these to end. On a mount that hangs, each holds a thread.
@@ -21,7 +21,7 @@ const UNANSWERED_MAX: usize = 16;
 #[derive(Default)]
 pub(crate) struct Doubts {
     /// When each call that is under way began.
-    calls: Mutex<BTreeMap<Store, Vec<Weak<Instant>>>>,
+    calls: CeilingMutex<BTreeMap<Store, Vec<Weak<Instant>>>>,
     asked: Mutex<BTreeSet<Store>>,
 }
 
@@ -29,12 +29,11 @@ impl Doubts {
     /// Awaits a call to `store`, with all its retries.
     pub async fn during<T>(&self, store: Store, call: impl Future<Output = T>) -> T {
         let began = Arc::new(Instant::now());
-        {
-            let mut calls = self.calls.lock();
+        self.calls.with(|calls| {
             let calls = calls.entry(store).or_default();
             calls.retain(|call| call.strong_count() > 0);
             calls.push(Arc::downgrade(&began));
-        }
+        });
         call.await
     }
 
@@ -44,7 +43,7 @@ impl Doubts {
     }
 
     fn longest_wait(&self, store: Store) -> Duration {
-        let oldest = self.calls.lock().get(&store).and_then(|calls| calls.iter().find_map(Weak::upgrade));
+        let oldest = self.calls.with(|calls| calls.get(&store)?.iter().find_map(Weak::upgrade));
         oldest.map_or(Duration::ZERO, |began| began.elapsed())
     }
 }

@@ -9,7 +9,6 @@
 use super::crash_report::{self, Culprit, SENDING_TIME};
 use crate::Process;
 use anyhow::Result;
-use parking_lot::Mutex;
 use rustix::thread::{Pid, gettid};
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -22,6 +21,7 @@ use tarn_plan::program::{LongRound, ServiceThread, StageMarker};
 use tarn_runtime::death_note::Strike;
 use tarn_runtime::net::{FromWorker, Offence};
 use tarn_runtime::threads::{self, die};
+use tarn_threads::Mutex;
 use tokio::sync::broadcast::Sender;
 
 /// An event loop that has stopped for this many silences, while the process's other threads ran, is stuck for good.
@@ -29,6 +29,8 @@ const STUCK_SILENCES: u32 = 120;
 const WARNING_SILENCES: u32 = 4;
 
 const SAMPLES_PER_SILENCE: u32 = 32;
+/// A standstill of three quarters of a silence is logged.
+const EXPLAINED_AFTER_SAMPLES: u32 = 24;
 /// How the names begin of the runtime's threads, the state's and RocksDB's. No stage hands its own code to those.
 const OWN_THREADS: [&str; 4] = [threads::NAME_PREFIX, "state-", "segment-", "rocksdb:"];
 /// Together they leave most of [`SENDING_TIME`] for the sending.
@@ -117,8 +119,12 @@ fn blame(process: &Arc<Process>, news: &Sender<FromWorker>, stage: &str, offence
 }
 
 fn name_of(thread: Pid) -> String {
-    let name = std::fs::read_to_string(format!("/proc/self/task/{}/comm", thread.as_raw_nonzero()));
-    name.unwrap_or_default().trim_end().to_owned()
+    read_about(thread, "comm")
+}
+
+fn read_about(thread: Pid, file: &str) -> String {
+    let text = std::fs::read_to_string(format!("/proc/self/task/{}/{file}", thread.as_raw_nonzero()));
+    text.unwrap_or_default().trim_end().to_owned()
 }
 
 /// The stage that goes to sleep and stays so, as one does that has handed work to a thread which has crashed. So does
@@ -215,6 +221,9 @@ fn sample(activity: &Activity, event_loop: Pid, interval: Duration) {
     sleep(interval);
     let is_still = activity.progress.load(Relaxed) == before;
     activity.still_samples.store(if is_still { activity.still_samples.load(Relaxed) + 1 } else { 0 }, Relaxed);
+    if activity.still_samples.load(Relaxed) == EXPLAINED_AFTER_SAMPLES {
+        explain_standstill(event_loop, interval * EXPLAINED_AFTER_SAMPLES);
+    }
     if StageMarker::is_any_running() {
         LongRound::flag(is_still);
         *activity.stage_times.lock().entry(StageMarker::current()).or_default() += started.elapsed();
@@ -224,11 +233,25 @@ fn sample(activity: &Activity, event_loop: Pid, interval: Duration) {
     }
 }
 
-/// Two of the kernel's letters for what a thread is doing.
+/// An eviction may follow, and the leader cannot tell why the loop stood still.
+fn explain_standstill(event_loop: Pid, time: Duration) {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let threads = threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+    let runnable = Vec::from_iter(threads.filter(|thread| is_in_state(*thread, RUNNABLE)).map(name_of));
+    tracing::info!(
+        stage = StageMarker::running(),
+        sleeps_in = read_about(event_loop, "wchan"),
+        system_call = read_about(event_loop, "syscall").split(' ').next(),
+        ?runnable,
+        "the event loop has stood still for {time:.0?}"
+    );
+}
+
+/// Three of the kernel's letters for what a thread is doing.
+const RUNNABLE: char = 'R';
 const ASLEEP: char = 'S';
 const WAITING_FOR_DISK: char = 'D';
 
 fn is_in_state(thread: Pid, state: char) -> bool {
-    let stat = std::fs::read_to_string(format!("/proc/self/task/{}/stat", thread.as_raw_nonzero()));
-    stat.is_ok_and(|stat| stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(state)))
+    read_about(thread, "stat").rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(state))
 }

@@ -7,7 +7,6 @@ use super::pages::LedgerPages;
 use crate::Process;
 use crate::replica::state_dir;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -15,6 +14,7 @@ use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Ledger, Result};
 use tarn_protocol::{Assignment, Halt, LedgerKey, Role, TaskId};
 use tarn_runtime::threads::{BackgroundTask, die};
+use tarn_threads::Mutex;
 use tokio::sync::oneshot;
 
 /// A read holds about a quarter of this, which the queues of a task that has not started can spare.

@@ -3,7 +3,6 @@
 use super::line::Line;
 use super::messages::Request;
 use crate::Process;
-use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use tarn_protocol::lending::{Action, Borrower, Coverage, Piece, StoredFile};
 use tarn_protocol::{TaskId, Time, WorkerId};
 use tarn_runtime::threads::BackgroundTask;
 use tarn_state::{FileInfo, Holder, Name, Segment, SnapshotId, StoredPart};
+use tarn_threads::Mutex;
 use tokio::sync::Notify;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,7 +57,7 @@ impl Borrowing {
         let books = Books { tally: (0, borrower.coverage()), borrower, lines: HashMap::new() }.into();
         let (began, has_news) = (Instant::now(), Notify::new());
         let loans = Arc::new(Loans { process: process.clone(), id, files, places, began, books, has_news });
-        process.lending.borrowed.lock().push(Arc::downgrade(&loans));
+        process.lending.borrowed.with(|borrowed| borrowed.push(Arc::downgrade(&loans)));
         Borrowing { _tending: BackgroundTask::start(&process.transfers, loans.tend()) }
     }
 }

@@ -3,7 +3,6 @@
 use super::messages::{self, Reply, Request};
 use crate::Process;
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -14,6 +13,7 @@ use tarn_protocol::lending::{OVERLAP_BYTES, PIECE_BYTES};
 use tarn_runtime::net::{self, CONTROL_BYTES_MAX};
 use tarn_runtime::threads::{BackgroundTask, hand_off};
 use tarn_state::{Name, Shelf, SnapshotId, SpreadCheckpoints};
+use tarn_threads::Mutex;
 use tokio::io::AsyncRead;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::spawn_blocking;

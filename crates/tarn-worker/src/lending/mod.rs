@@ -9,48 +9,52 @@ mod messages;
 pub(crate) use borrowing::Borrowing;
 
 use borrowing::Loans;
-use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 use tarn_protocol::Assignment;
 use tarn_runtime::monitor::counters::Counters;
 use tarn_state::{Holder, Holders, Name, SpreadCheckpoints};
+use tarn_threads::CeilingMutex;
 
 pub(crate) struct Lending {
     /// The latest assignment, and the stores of its instance.
-    job: Mutex<(Arc<Assignment>, Option<SpreadCheckpoints>)>,
+    job: CeilingMutex<(Arc<Assignment>, Option<SpreadCheckpoints>)>,
     /// Those of each replica that is borrowing.
-    borrowed: Mutex<Vec<Weak<Loans>>>,
+    borrowed: CeilingMutex<Vec<Weak<Loans>>>,
     pub lender: lender::Lender,
 }
 
 impl Lending {
     pub fn new(memory_bytes: u64) -> Lending {
-        Lending { job: Mutex::default(), borrowed: Mutex::default(), lender: lender::Lender::new(memory_bytes) }
+        Lending {
+            job: CeilingMutex::default(),
+            borrowed: CeilingMutex::default(),
+            lender: lender::Lender::new(memory_bytes),
+        }
     }
 
     pub fn follow(&self, assignment: &Arc<Assignment>, stores: &SpreadCheckpoints) {
-        *self.job.lock() = (assignment.clone(), Some(stores.clone()));
+        self.job.replace((assignment.clone(), Some(stores.clone())));
     }
 
     fn assignment(&self) -> Arc<Assignment> {
-        self.job.lock().0.clone()
+        self.job.with(|(assignment, _)| assignment.clone())
     }
 
     fn stores_of(&self, instance: u64) -> Option<SpreadCheckpoints> {
-        let (assignment, stores) = &*self.job.lock();
-        stores.clone().filter(|_| assignment.instance == instance)
+        self.job.with(|(assignment, stores)| stores.clone().filter(|_| assignment.instance == instance))
     }
 
     fn borrowed(&self) -> Vec<Arc<Loans>> {
-        let mut borrowed = self.borrowed.lock();
-        borrowed.retain(|loans| loans.strong_count() > 0);
-        borrowed.iter().filter_map(Weak::upgrade).collect()
+        self.borrowed.with(|borrowed| {
+            borrowed.retain(|loans| loans.strong_count() > 0);
+            borrowed.iter().filter_map(Weak::upgrade).collect()
+        })
     }
 
     /// Whether any replica is on its way to having all its files. A thin standby is not.
     pub fn is_borrowing(&self) -> bool {
-        self.borrowed.lock().iter().any(|loans| loans.strong_count() > 0)
+        self.borrowed.with(|borrowed| borrowed.iter().any(|loans| loans.strong_count() > 0))
     }
 
     /// Brings the gauges up to date.

@@ -147,11 +147,11 @@ impl Gauges {
             let running = replicas.get(&role)?.startup.running()?;
             Some((role.task, Queue::of(&backlog, now, running.taken_bytes.div_ceil(running.records.max(1)))?))
         });
-        let mut pending_metrics = process.pending_metrics.lock();
-        let (transfers, uploads) = (pending_metrics.progress(), std::mem::take(&mut pending_metrics.uploads));
-        let output =
-            pending_metrics.samples.take(worker.record().assignment.members.len(), |it| replicas.contains_key(it));
-        drop(pending_metrics);
+        let (members, roles) = (worker.record().assignment.members.len(), Vec::from_iter(replicas.keys().copied()));
+        let (transfers, uploads, output) = process.pending_metrics.with(|pending| {
+            let output = pending.samples.take(members, |it| roles.contains(it));
+            (pending.progress(), std::mem::take(&mut pending.uploads), output)
+        });
         Readings {
             busy_percent: percent(self.busy),
             tasks: tasks.collect(),

@@ -5,12 +5,12 @@
 
 use super::orders::Errand;
 use anyhow::{Result, bail};
-use parking_lot::Mutex;
 use std::io::{ErrorKind, Read, Write};
 use std::time::Instant;
 use tarn_connectors::transport::HandedOver;
 use tarn_protocol::wire::{self, OpenPacket};
 use tarn_runtime::net::{CONTROL_BYTES_MAX, FromWorker, ToWorker};
+use tarn_threads::Mutex;
 use tokio::sync::Notify;
 
 const READ_BYTES: usize = 4 << 10;

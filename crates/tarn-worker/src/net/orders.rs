@@ -3,7 +3,6 @@
 use crate::Process;
 use crate::inbox::Note;
 use anyhow::Result;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -11,6 +10,7 @@ use tarn_protocol::Record;
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Tally;
 use tarn_runtime::net::ToWorker;
+use tarn_threads::Mutex;
 
 /// Slow work that must be done before later orders are read, since they may let a task step.
 pub(super) enum Errand {

@@ -8,7 +8,6 @@ use super::Replica;
 use crate::Process;
 use crate::inbox::Note;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +19,7 @@ use tarn_protocol::{Role, TaskId, Tick, Worker};
 use tarn_runtime::net;
 use tarn_runtime::threads::die;
 use tarn_state::State;
+use tarn_threads::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 

@@ -112,7 +112,7 @@ async fn prepare(
 async fn fill(process: &Arc<Process>, id: SnapshotId, part: &Arc<StoredPart>, snapshot: &Snapshot) -> Result<(), Halt> {
     tracing::info!("task {} had not followed checkpoint {}, and goes over to that one's files", id.task, id.tick);
     process.stored_files.add(part);
-    let transfer = process.pending_metrics.lock().begin(id.task, Work::Download);
+    let transfer = process.pending_metrics.with(|it| it.begin(id.task, Work::Download));
     let _tally = Tally(process, &transfer);
     let fetch = || part.fetch_behind(&process.stored_files, snapshot.view().missing(), &transfer);
     download(process, id, "download a checkpoint", fetch).await?;

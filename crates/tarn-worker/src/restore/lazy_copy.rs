@@ -65,7 +65,7 @@ impl LazyCopy {
 
     /// Downloads the rest, and keeps it as the local copy `id`. An error means that a file which the state has is lost.
     pub async fn fill(self, process: &Arc<Process>, id: SnapshotId) -> Result<(), Halt> {
-        let transfer = process.pending_metrics.lock().begin(id.task, Work::Download);
+        let transfer = process.pending_metrics.with(|it| it.begin(id.task, Work::Download));
         let (_tally, mut wanted) = (Tally(process, &transfer), self.snapshot.view().missing());
         loop {
             let missing = || wanted.iter().filter(|file| !file.is_here()).cloned().collect();

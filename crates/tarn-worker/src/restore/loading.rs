@@ -34,7 +34,7 @@ pub(crate) async fn restore(
     former: Option<crate::restore::other_code::Maker>,
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
-    let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
+    let transfer = process.pending_metrics.with(|it| it.begin(primary.task, Work::Restore));
     let restoring = process.stored_files.note_restore();
     let ledger = OptionFuture::from(ledger.map(Share::pages)).map(Option::transpose);
     // Other code and a waiver may have to look at every row first.

@@ -12,7 +12,6 @@
 
 use super::heirs::{Heirs, is_before};
 use crate::Process;
-use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -22,6 +21,7 @@ use std::time::{Duration, Instant};
 use tarn_protocol::{TaskId, Tick, Worker, message};
 use tarn_runtime::threads::{self, die};
 use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Result, Segment, Sieve, Snapshot, SnapshotId, State};
+use tarn_threads::{CeilingMutex, Mutex};
 
 /// In a worker's folder. It has the next three.
 pub(crate) const FOLDER: &str = "state";
@@ -37,7 +37,7 @@ pub(crate) struct LocalCopies {
     /// The files of all the worker's states and snapshots.
     pub folder: Folder,
     /// Each with whether all its files are here.
-    kept: Mutex<BTreeMap<SnapshotId, (LocalCopy, bool)>>,
+    kept: CeilingMutex<BTreeMap<SnapshotId, (LocalCopy, bool)>>,
     heirs: Mutex<Heirs>,
     has_news: AtomicBool,
     /// The files that an earlier process left, until they have been checked or are about to be.
@@ -52,7 +52,7 @@ pub(crate) struct LocalCopies {
     pub was_marked: bool,
     is_tidying: AtomicBool,
     /// When the last check began, unless it is still under way.
-    checked_at: Mutex<Option<Instant>>,
+    checked_at: CeilingMutex<Option<Instant>>,
 }
 
 impl LocalCopies {
@@ -63,7 +63,7 @@ impl LocalCopies {
         let local = LocalCopies {
             folder,
             dir,
-            kept: Mutex::default(),
+            kept: CeilingMutex::default(),
             heirs: Mutex::default(),
             has_news: false.into(),
             found: Mutex::default(),
@@ -72,7 +72,7 @@ impl LocalCopies {
             is_marked: was_marked.into(),
             was_marked,
             is_tidying: false.into(),
-            checked_at: Some(Instant::now()).into(),
+            checked_at: CeilingMutex::new(Some(Instant::now())),
         };
         for path in paths_in(&local.dir.join(LISTS)) {
             let Ok(copy) = LocalCopy::find(path.clone(), &local.folder) else {
@@ -102,7 +102,7 @@ impl LocalCopies {
 
     fn add(&self, copy: LocalCopy) {
         let is_whole = copy.snapshot.view().has_all_files();
-        let replaced = self.kept.lock().insert(copy.id, (copy, is_whole));
+        let replaced = self.kept.with(|kept| kept.insert(copy.id, (copy, is_whole)));
         replaced.into_iter().for_each(|(old, _)| old.discard());
         self.has_news.store(true, Relaxed);
     }
@@ -122,12 +122,12 @@ impl LocalCopies {
 
     /// Discards those from before `checkpoint`, whatever they might spare. Gives the task and the files of each other. Blocks.
     pub fn keep_only_from(&self, checkpoint: Tick) -> Vec<(TaskId, Vec<Name>)> {
-        let older = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| id.tick < checkpoint));
+        let older = self.kept.with(|kept| Vec::from_iter(kept.extract_if(.., |id, _| id.tick < checkpoint)));
         self.has_news.fetch_or(!older.is_empty(), Relaxed);
         older.into_iter().for_each(|(_, (copy, _))| copy.discard());
         self.folder.remove_released().unwrap_or_else(|error| die(Error::from(error)));
         let files = |copy: &LocalCopy| copy.snapshot.list().files().iter().map(|file| file.name).collect();
-        self.kept.lock().values().map(|(copy, _)| (copy.id.task, files(copy))).collect()
+        self.kept.get().values().map(|(copy, _)| (copy.id.task, files(copy))).collect()
     }
 
     /// The task's latest snapshot.
@@ -137,7 +137,7 @@ impl LocalCopies {
 
     /// The task's snapshots, oldest first.
     pub fn all_of(&self, task: TaskId) -> Vec<Snapshot> {
-        let kept = self.kept.lock();
+        let kept = self.kept.get();
         kept.values().filter(|(copy, _)| copy.id.task == task).map(|(copy, _)| copy.snapshot.clone()).collect()
     }
 
@@ -181,7 +181,7 @@ impl LocalCopies {
 
     /// All that it has whole.
     pub fn whole(&self) -> Vec<message::LocalCopies> {
-        let kept = self.kept.lock();
+        let kept = self.kept.get();
         // A primary may make checkpoints before its files have come.
         let is_whole = |(copy, was_whole): &&(LocalCopy, bool)| *was_whole || copy.snapshot.view().has_all_files();
         let ids_of = |(copy, _): &(LocalCopy, bool)| {
@@ -204,7 +204,7 @@ impl LocalCopies {
             (worker.record(), process.disk_space.spare_bytes(), &**process);
         let since = (record.assignment.instance, record.assignment.reshaped);
         let has_own_checkpoint = record.progress.checkpoint.epoch >= since.1;
-        let has_former_copies = self.kept.lock().keys().any(|id| is_before(since, id));
+        let has_former_copies = self.kept.with(|kept| kept.keys().any(|id| is_before(since, id)));
         let are_primaries_placed = has_own_checkpoint || record.progress.target.is_some();
         if self.is_tidying.swap(true, Relaxed) {
             // The last review's work is still under way.
@@ -228,23 +228,24 @@ impl LocalCopies {
                     || crowded_out.contains(&id.task)
                     || superseded.contains(id)
             };
-            let unneeded = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| is_unneeded(id)).map(|(_, it)| it.0));
+            let unneeded =
+                self.kept.with(|kept| Vec::from_iter(kept.extract_if(.., |id, _| is_unneeded(id)).map(|(_, it)| it.0)));
             self.has_news.fetch_or(!unneeded.is_empty(), Relaxed);
             let local = self.clone();
-            threads::hand_off(bulk, move || local.tidy(unneeded));
+            bulk.hand_off(move || local.tidy(unneeded));
         }
         if record.has_cut()
-            && let Some(last) = self.checked_at.lock().take()
+            && let Some(last) = self.checked_at.replace(None)
         {
             let (local, slack) = (self.clone(), pool.slack().clone());
-            threads::hand_off(bulk, move || slack.run(Chore::Compaction, || local.check_in_use(last)));
+            bulk.hand_off(move || slack.run(Chore::Compaction, || local.check_in_use(last)));
         }
     }
 
     /// The copies from before `checkpoint` that lack files and have a successor. The protocol hears only of whole copies, so it
     /// would take each of a thin standby's for the latest. Those would then keep their checkpoints from being pruned.
     fn superseded(&self, checkpoint: Tick) -> Vec<SnapshotId> {
-        let kept = self.kept.lock();
+        let kept = self.kept.get();
         let has_successor = |id: &SnapshotId| {
             kept.keys().any(|it| (it.instance, it.task) == (id.instance, id.task) && it.tick > id.tick)
         };
@@ -256,7 +257,7 @@ impl LocalCopies {
     /// The tasks whose copies must go, so that restores have room for their downloads. In a rollback, a worker still has its
     /// former standbys' files. Those only spare a copy later, whereas the whole job waits for a restore.
     fn crowded_out(&self, spare_bytes: u64, has_role: impl Fn(TaskId) -> bool) -> Vec<TaskId> {
-        let kept = self.kept.lock();
+        let kept = self.kept.get();
         let restoring =
             kept.values().filter(|(copy, is_whole)| !is_whole && copy.is_primarys && has_role(copy.id.task));
         let coming = restoring.flat_map(|(copy, _)| copy.snapshot.view().missing());
@@ -283,13 +284,13 @@ impl LocalCopies {
             check(&file).unwrap_or_else(|error| die(error));
             self.unchecked.fetch_sub(1, Relaxed);
         }
-        let files = Vec::from_iter(self.kept.lock().values().flat_map(|(copy, _)| copy.snapshot.view().segments()));
+        let files = Vec::from_iter(self.kept.get().values().flat_map(|(copy, _)| copy.snapshot.view().segments()));
         let is_due = || rand::random::<f64>() < (began - last).div_duration_f64(CHECK_INTERVAL);
         for file in files.iter().filter(|file| is_due() && file.is_here()) {
             tarn_state::pace();
             self.discard_damaged(std::slice::from_ref(file));
         }
-        *self.checked_at.lock() = Some(began);
+        self.checked_at.replace(Some(began));
     }
 }
 

@@ -207,7 +207,7 @@ impl Heir {
 
     /// A forebear's rows and its meta.
     async fn load(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), Halt> {
-        let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
+        let transfer = self.process.pending_metrics.with(|it| it.begin(self.role.task, Work::Restore));
         let id = SnapshotId { task: forebear.task, ..checkpoint };
         match load(&self.process, &self.instance, id, &transfer).await {
             Ok((state, part)) => Ok((state, meta_at_rest(&part)?)),
@@ -232,7 +232,7 @@ impl Heir {
         checkpoint: SnapshotId,
         lazy: &mut Option<LazyCopy>,
     ) -> Result<(State, Bytes), Halt> {
-        let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
+        let transfer = self.process.pending_metrics.with(|it| it.begin(self.role.task, Work::Restore));
         let (heir, ids) = (self.clone(), (self.role.task, SnapshotId { task: forebear.task, ..checkpoint }));
         let reads_no_rows = async move |part: Bytes| {
             let Ok(meta) = meta_at_rest(&part).and_then(|meta| open_meta(&meta)) else { return false };

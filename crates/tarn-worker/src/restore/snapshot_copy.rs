@@ -13,7 +13,6 @@ use crate::inbox::Note;
 use anyhow::{Context, Result};
 use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -30,6 +29,7 @@ use tarn_state::{
     Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Precedence, Segment, Snapshot, SnapshotId,
     State, StoredPart, Transfer,
 };
+use tarn_threads::Mutex;
 
 /// A copy that stands still for this long starts again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -174,7 +174,7 @@ pub(crate) async fn copy(
     let first_mark = Arc::new(Mutex::new(None));
     let marking = first_mark.clone();
     let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
-        let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
+        let transfer = process.pending_metrics.with(|it| it.begin(standby.task, Work::Copy));
         let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
         fetch.precedence = precedence;
         // The object store may not keep the runs that a short way has.

@@ -214,7 +214,7 @@ impl Keeper {
 
     async fn fill_from(&self, part: Arc<StoredPart>, files: Vec<Arc<Segment>>) -> Result<(), Halt> {
         let process = &self.process;
-        let transfer = process.pending_metrics.lock().begin(self.id.task, Work::Download);
+        let transfer = process.pending_metrics.with(|it| it.begin(self.id.task, Work::Download));
         let (_tally, _borrowing) =
             (Tally(process, &transfer), Borrowing::begin(process, self.id.task, &part, files.iter().cloned()));
         let missing = || files.iter().filter(|file| !file.is_here()).cloned().collect();

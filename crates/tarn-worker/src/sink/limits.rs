@@ -4,12 +4,12 @@
 //! So the limits are a decision: a live step logs them, and a replay goes by the log and not by the store.
 
 use crate::Process;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::retry::Backoff;
 use tarn_connectors::{Limits, Output};
 use tarn_runtime::threads::BackgroundTask;
+use tarn_threads::Mutex;
 
 /// How often each worker asks, for every so many workers that the job has. A message that breaks a limit which its worker
 /// has yet to hear of is left to the sink's writer, which must open again to set it aside.

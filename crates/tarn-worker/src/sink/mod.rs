@@ -5,7 +5,6 @@ pub(crate) mod samples;
 
 use super::inbox::Note;
 use super::{Process, ownership};
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tarn_connectors::retry::{self, Backoff};
@@ -16,6 +15,7 @@ use tarn_protocol::{Halt, Record, Role, Tick};
 use tarn_runtime::continuity::former_sinks::check_inherited;
 use tarn_runtime::job::Instance;
 use tarn_runtime::threads::BackgroundTask;
+use tarn_threads::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
 /// Fewer appends than this for one commit of every sink are no load worth a warning.
@@ -67,7 +67,7 @@ impl Sink {
                 match caller.make_watched(call).await {
                     Ok(Some(event)) => {
                         if let Event::Committed(_, confirmed, ..) = event {
-                            caller.process.pending_metrics.lock().samples.confirm(role, confirmed);
+                            caller.process.pending_metrics.with(|it| it.samples.confirm(role, confirmed));
                         }
                         caller.process.inbox.done(event)
                     }
@@ -172,7 +172,7 @@ impl Caller {
                     self.writer = None;
                     return Ok(Some(Event::CommitFailed(role)));
                 }
-                self.process.pending_metrics.lock().samples.given(role, &frames, count);
+                self.process.pending_metrics.with(|it| it.samples.given(role, &frames, count));
                 let outcome = self.writer().commit_and_settle(&frames, Position { count, frontier }, settles).await;
                 let event = self.conclude(outcome, count).await?;
                 if matches!(event, Event::Committed(_, confirmed, _) if confirmed == count) {

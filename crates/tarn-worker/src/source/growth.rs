@@ -7,11 +7,11 @@
 //! last asked and been told of no new partition, and the other tasks wait that long once they have seen one.
 
 use super::Origin;
-use parking_lot::Mutex;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_connectors::retry::persist;
 use tarn_protocol::Halt;
+use tarn_threads::Mutex;
 use tokio::sync::{Notify, watch};
 
 /// How often a task asks though it has had no batch.

@@ -7,10 +7,10 @@
 //! An answer may have been on its way for any time, so it shows only that the partition was quiet when it was *asked*. The
 //! partition is idle for a [`LEASE`] from then, and [every source's watermark waits](super::delay) for longer than that.
 
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::{Batch, Reader, Result};
+use tarn_threads::Mutex;
 use tokio::time::Instant;
 
 /// A healthy store answers well within this, so one answer vouches for no more.

@@ -6,12 +6,12 @@
 //! `journal/bugs/known-10-compacted-table.md` has the cost and the alternatives.
 
 use super::checkpoint_wait::CheckpointWait;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use tarn_connectors::retry::warn_for_good;
 use tarn_connectors::{Compaction, Input};
 use tarn_protocol::Tick;
 use tarn_protocol::worker::Offer;
+use tarn_threads::Mutex;
 
 /// The store's last word on whether it compacts a source's input. `None` until it has answered.
 #[derive(Clone, Default)]

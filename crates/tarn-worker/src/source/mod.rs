@@ -22,7 +22,6 @@ use checkpoint_wait::{CheckpointWait, LoadGuard};
 use found::Found;
 use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging};
-use parking_lot::Mutex;
 use publishing::Published;
 use read_ahead::{Account, Charge};
 use read_mark::ReadMark;
@@ -39,6 +38,7 @@ use tarn_runtime::decisions::{LoggedRead, Read};
 use tarn_runtime::starting_offsets::Starting;
 use tarn_runtime::status::{PartitionPosition, QUIET_AFTER};
 use tarn_runtime::threads::BackgroundTask;
+use tarn_threads::Mutex;
 use tokio::sync::{SetOnce, mpsc};
 use tokio::time::{Instant, sleep_until, timeout_at};
 

@@ -3,10 +3,10 @@
 //! It has a task to itself. The job does not depend on it, so nothing else may wait while its store is slow.
 
 use super::{Offsets, next_multiple_of};
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::Input;
+use tarn_threads::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 const INTERVAL: Duration = Duration::from_secs(1);

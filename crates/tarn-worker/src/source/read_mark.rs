@@ -4,11 +4,11 @@
 //! So the mark stands still through a backlog, a stop or an outage of the store, however far the clock moves.
 
 use super::{Origin, next_multiple_of};
-use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_runtime::threads::BackgroundTask;
+use tarn_threads::Mutex;
 
 /// How often it looks. Each move of the mark costs every later task a step, even if the job is idle.
 const INTERVAL_MIN: Duration = Duration::from_millis(500);

@@ -1,7 +1,6 @@
 //! What a source asks of its readers, beyond their messages.
 
 use super::Origin;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::{ChangelogReader, InputPosition, Landmark, Reader};
@@ -9,6 +8,7 @@ use tarn_plan::program::EventTime;
 use tarn_plan::task_meta::Positions;
 use tarn_protocol::VertexId;
 use tarn_runtime::job::Job;
+use tarn_threads::Mutex;
 
 const CONFIRMATION_INTERVAL_MAX: Duration = Duration::from_secs(2);
 

@@ -586,7 +586,7 @@ impl TaskRunner {
         self.check_frame_sizes()?;
         let made = self.take_output();
         if let Some(picks) = self.output.picks.take() {
-            self.process.pending_metrics.lock().samples.made(self.role, &made.sink, picks);
+            self.process.pending_metrics.with(|it| it.samples.made(self.role, &made.sink, picks));
         }
         Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..made })
     }

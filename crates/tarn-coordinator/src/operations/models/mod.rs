@@ -12,7 +12,6 @@ use super::edit::ask;
 use crate::Process;
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use parking_lot::Mutex;
 use setting::Request;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +23,7 @@ use tarn_protocol::{Epoch, Member, Record, WorkerId};
 use tarn_runtime::models::{ChoicesRecord, back_up};
 use tarn_runtime::status::ModelStatus;
 use tarn_state::Checkpoints;
+use tarn_threads::Mutex;
 
 /// A new worker takes no live step until it has been told, so this is short. A round in which all have been costs nothing.
 const ROUND_INTERVAL: Duration = Duration::from_millis(20);

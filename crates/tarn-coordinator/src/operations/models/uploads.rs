@@ -3,10 +3,10 @@
 use super::super::admin::{Outcome, done};
 use axum::http::StatusCode;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tarn_plan::models::{Digest, FILE_BYTES_MAX};
+use tarn_threads::Mutex;
 
 /// A file that has had no part for so long is given up.
 const KEPT: Duration = Duration::from_secs(60);

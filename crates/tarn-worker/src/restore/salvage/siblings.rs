@@ -43,7 +43,7 @@ pub(crate) async fn state_of_lost(
 ) -> Result<(State, Bytes), Halt> {
     let mut state = State::new(&process.pool, &process.local.folder);
     let Some(task) = sound_sibling(&process.job.plan, id.task, repairs) else { return Ok((state, Bytes::new())) };
-    let transfer = process.pending_metrics.lock().begin(id.task, Work::Restore);
+    let transfer = process.pending_metrics.with(|it| it.begin(id.task, Work::Restore));
     let (mut theirs, part) = load(process, instance, SnapshotId { task, ..id }, &transfer).await?;
     let read = |task| async move { read_part(process, instance, SnapshotId { task, ..id }).await.map(|it| (task, it)) };
     let has_part = |task: &TaskId| !repairs.lost_parts.contains(task);
