@@ -17,8 +17,6 @@ CHECKED_PACKAGES = {"tarn", "tarn-sim"}
 OPTIMISED_PACKAGES = {"tarn-protocol", "tarn-segments", "tarn-sim", "tarn-state"}
 # The jobs of the audit and of the benchmarks of shapes must build, but no test runs them.
 IDLE_PACKAGES = {"loom", "shapes"}
-# These take minutes to compile, on one core. Each does so among the suites, so that the other cores do not wait.
-BUILT_LATE = {"tarn/jobs"}
 
 METADATA = json.loads(subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"], cwd=ROOT))
 PACKAGES = {package["id"]: package for package in METADATA["packages"]}
@@ -36,8 +34,7 @@ def is_checked(package: Any, target: Any) -> bool:
 
 def test_flags(checked: bool) -> list[str]:
     """Names the integration tests of one of the two builds, and has Cargo say where it leaves each program."""
-    targets = [(package, target) for package, target in TARGETS if suite_name(package, target) not in BUILT_LATE]
-    tests = [it["name"] for package, it in targets if it["kind"] == ["test"] and is_checked(package, it) == checked]
+    tests = [it["name"] for package, it in TARGETS if it["kind"] == ["test"] and is_checked(package, it) == checked]
     return ["--message-format=json-render-diagnostics", *(f"--test={name}" for name in tests)]
 
 
@@ -65,8 +62,17 @@ LINT_RUST = build_step("lint-rust", "lint", ["nice", "make", "lint-rust"])
 LINT_PYTHON = Step("lint-python", ["nice", "scripts/python", "lint"], needs=[ENVIRONMENT])
 WHEEL = Step("wheel", ["scripts/python", "wheel"], needs=[RELEASE, ENVIRONMENT])
 DOCTESTS = Step("doctests", ["cargo", "test", *WITH_EXTENSION, "--doc"], is_isolated=not SKIP_CLUSTER, needs=[RELEASE])
+# A test that compiles a project, and so must not run beside the suites.
+NEW_PROJECT = Step(
+    "new-project",
+    ["--ignored", "a_new_project_builds"],
+    is_isolated=not SKIP_CLUSTER,
+    folder=ROOT / "crates/tarn-cli",
+    needs=[RELEASE],
+    find_program=lambda: next(it.command[0] for it in test_programs(RELEASE) if it.name == "tarn-cli/cli"),
+)
 # No suite waits for these to pass.
-CHECKS = [LINT_RUST, LINT_PYTHON, DOCTESTS]
+CHECKS = [LINT_RUST, LINT_PYTHON, DOCTESTS, NEW_PROJECT]
 
 # The build that makes each test program, by its suite's name.
 PROGRAMS = {

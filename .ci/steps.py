@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -44,6 +45,8 @@ class Step:
     variables: dict[str, str] = field(default_factory=dict)
     # It starts once these have passed, and never if one has failed.
     needs: list["Step"] = field(default_factory=list)
+    # If its program is known only once those have passed, this finds it, and `command` is the arguments.
+    find_program: Callable[[], str] | None = None
     has_passed: bool = False
     seconds: float = 0
 
@@ -68,7 +71,7 @@ class Run:
         if step.is_isolated:
             command += NAMESPACES + (IN_MEMORY if step.is_in_memory else [])
             variables = {name: value for name, value in variables.items() if not name.lower().endswith("_proxy")}
-        command += TIMEOUT + step.command
+        command += TIMEOUT + ([step.find_program()] if step.find_program else []) + step.command
         with step.log.open("w") as log:
             self.process = subprocess.Popen(
                 command, cwd=step.folder, env=variables, stdin=subprocess.DEVNULL, stdout=log, stderr=log

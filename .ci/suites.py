@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from builds import BUILT_LATE, CHECKED, CHECKED_TEST, PROGRAMS, RELEASE, SERVERS, WHEEL, test_programs
+from builds import CHECKED, PROGRAMS, RELEASE, SERVERS, WHEEL, test_programs
 from shards import Dealing, Suite
 from steps import SKIP_CLUSTER, Step
 
@@ -10,6 +10,8 @@ from steps import SKIP_CLUSTER, Step
 DEFAULT_CORES = 4
 # Their tests start brokers and many workers, whose bursts even out over more cores.
 CORES = {"tarn-cli/cli": 8, "tarn-cli/slow": 8, "tarn-connectors/kafka": 8}
+# A fault case fails if a sound worker is starved. So a cluster has all eight, and two local cases share them.
+CORES |= {"faults": 8, "faults-cluster": 8, "faults-local": 8}
 # Rust prints each test's time only if this variable is set. Cargo must not see it, or it would compile much again.
 TIMING = ["env", "RUSTC_BOOTSTRAP=libtest"]
 TIMING_FLAGS = ["-Zunstable-options", "--report-time"]
@@ -24,13 +26,13 @@ PYTHON = Dealing(
     rf"^(?P<seconds>[\d.]+)s \w+ +(?P<test>{FUNCTION})",
     loners=("python/tests/test_processes.py::test_python_kestrel_passes_the_checker_through_kills",),
 )
-CASES = Dealing(["--list"], r"^(\S+) +short +local ", [], r"^ok +(?P<test>\S+) +(?P<seconds>\d+) s", cores_each=2)
+CASES = Dealing(["--list"], r"^(\S+) +short +local ", [], r"^ok +(?P<test>\S+) +(?P<seconds>\d+) s", cores_each=4)
 DEALINGS = {
     "python": PYTHON,
     "tarn-cli/cli": RUST,
     "tarn-connectors/kafka": RUST,
     "faults": CASES,
-    "faults-cluster": replace(CASES, listed=r"^(\S+) +short +cluster ", cores_each=4),
+    "faults-cluster": replace(CASES, listed=r"^(\S+) +short +cluster ", cores_each=8),
 }
 
 FAULTS = ["target/release/tarn-bench", "faults", *(["--skip-cluster"] if SKIP_CLUSTER else [])]
@@ -42,7 +44,7 @@ OTHERS = [
     Step("faults-transactional", [*FAULTS, "--sink=transactional", "kill-through-kafka"]),
     Step("faults-local", [*FAULTS, "lost-etcd", "kill-leader"], variables={"TARN_FINALITY": "local"}),
 ]
-NAMES = [*PROGRAMS, "new-project", *(step.name for step in OTHERS)]
+NAMES = [*PROGRAMS, *(step.name for step in OTHERS)]
 
 
 def needs(name: str) -> list[Step]:
@@ -54,12 +56,7 @@ def stage(names: list[str]) -> list[Suite]:
     programs = {step.name: step for build in (RELEASE, CHECKED) if build.has_passed for step in test_programs(build)}
     assert programs.keys() <= PROGRAMS.keys(), f"no suite would run {programs.keys() - PROGRAMS.keys()}"
     steps = list(OTHERS)
-    if cli := programs.get("tarn-cli/cli"):
-        steps.append(replace(cli, name="new-project", command=[*cli.command, "--ignored", "a_new_project_builds"]))
     steps += [replace(step, command=[*TIMING, *step.command, *TIMING_FLAGS]) for step in programs.values()]
-    for name in BUILT_LATE & PROGRAMS.keys():
-        flags = [f"--config=target.'cfg(all())'.runner={TIMING}", f"--test={name.split('/')[1]}", "--", *TIMING_FLAGS]
-        steps.append(Step(name, [*CHECKED_TEST, *flags], variables=CHECKED.variables))
     steps = [step for step in steps if step.name in names]
     for step in steps:
         step.cores, step.is_isolated = CORES.get(step.name, DEFAULT_CORES), not SKIP_CLUSTER

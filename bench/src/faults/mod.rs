@@ -25,9 +25,10 @@ use serde::Serialize;
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// A case takes about this many cores, clients included: under `tarn run`, and on a cluster with its servers.
-const CORES_PER_CASE: usize = 2;
-const CORES_PER_CLUSTER_CASE: usize = 4;
+/// A case gets this many cores, clients included: under `tarn run`, and on a cluster with its servers. It needs half as many
+/// on average, but a takeover or a start comes in a burst.
+const CORES_PER_CASE: usize = 4;
+const CORES_PER_CLUSTER_CASE: usize = 8;
 /// How long a case lets the load run before a fault, so that there are cuts, timers and lookups for it to upset.
 const RUN_UP: Duration = Duration::from_secs(1);
 
