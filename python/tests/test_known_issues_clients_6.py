@@ -17,33 +17,7 @@ from test_postgres import create
 
 address = test_postgres.address
 
-# Each row shows the level at which its own transaction commits.
-LEVELS = "CREATE TABLE t (id int, it text DEFAULT current_setting('synchronous_commit'))"
 HEADER = b"\0\0\0\0\1"
-
-
-@known_issue("clients-601")
-def test_a_commit_waits_for_a_synchronous_standby_though_the_default_is_local(address: str, tmp_path: Path) -> None:
-    database = create(address, LEVELS)
-    database.query(f"ALTER DATABASE {database.url.rpartition('/')[2]} SET synchronous_commit = local")
-    with database.launch(tmp_path, "[{'id': n}]") as job:
-        job.await_protection()
-        job.send("in", 1)
-        expect(wait_for(database.values), ["on"], symptom=["local"])
-
-
-@known_issue("clients-601")
-def test_a_commit_is_synced_after_a_reload_has_turned_that_off(address: str, tmp_path: Path) -> None:
-    database = create(address, LEVELS)
-    with database.launch(tmp_path, "[{'id': n}]") as job:
-        job.await_protection()
-        job.send("in", 1)
-        assert wait_for(database.values) == ["on"]
-        database.query("ALTER SYSTEM SET synchronous_commit = off")
-        database.query("SELECT pg_reload_conf()")
-        wait_for(lambda: database.query("SHOW synchronous_commit") == ["off"])
-        job.send("in", 2)
-        expect(wait_for(lambda: database.query("SELECT it FROM t WHERE id = 2")), ["on"], symptom=["off"])
 
 
 def pay(url: str, body: object, deadline: str) -> str:

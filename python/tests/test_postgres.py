@@ -355,3 +355,30 @@ def test_the_status_warns_while_a_table_refuses_every_row(address: str, tmp_path
         wait_for(lambda: "refused by table t" in str(job.status().get("warnings")))
         job.send("in", 1)
         wait_for(lambda: "refused by table t" not in str(job.status().get("warnings")))
+
+
+# Each row shows the level at which its own transaction commits.
+LEVELS = "CREATE TABLE t (id int, it text DEFAULT current_setting('synchronous_commit'))"
+
+
+@pytest.mark.parametrize(("default", "level"), [("local", "on"), ("remote_write", "on"), ("remote_apply",) * 2])
+def test_a_commit_waits_for_a_synchronous_standby(address: str, tmp_path: Path, default: str, level: str) -> None:
+    database = create(address, LEVELS)
+    database.query(f"ALTER DATABASE {database.url.rpartition('/')[2]} SET synchronous_commit = {default}")
+    with database.launch(tmp_path, "[{'id': n}]") as job:
+        job.await_protection()
+        job.send("in", 1)
+        assert wait_for(database.values) == [level]
+
+
+def test_a_commit_is_synced_after_a_reload_has_turned_that_off(address: str, tmp_path: Path) -> None:
+    database = create(address, LEVELS)
+    with database.launch(tmp_path, "[{'id': n}]") as job:
+        job.await_protection()
+        job.send("in", 1)
+        assert wait_for(database.values) == ["on"]
+        database.query("ALTER SYSTEM SET synchronous_commit = off")
+        database.query("SELECT pg_reload_conf()")
+        wait_for(lambda: database.query("SHOW synchronous_commit") == ["off"])
+        job.send("in", 2)
+        assert wait_for(lambda: database.query("SELECT it FROM t WHERE id = 2")) == ["on"]

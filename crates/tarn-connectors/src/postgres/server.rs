@@ -21,11 +21,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// A session that has been unused for longer may be with a host that has since been replaced.
 const LENDING_TIME: Duration = Duration::from_secs(2);
 
-/// A commit that was confirmed must survive a crash, and a stricter level than `on` is left alone. The timeouts free the
+/// A commit that was confirmed must survive a crash and a failover. The session sets even a level that it has already, or that
+/// would follow the server's next reload. Only `remote_apply` is stricter than `on`. The timeouts free the
 /// locks of a writer that has gone silent. Fencing relies on a waiting `UPDATE` seeing the row as it has become.
 /// The planner overrates queries of the catalog, and would compile them at each commit.
 const SESSION: &str = "
-    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
+    SELECT set_config('synchronous_commit',
+        CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false);
     SET statement_timeout = '30s';
     SET idle_in_transaction_session_timeout = '30s';
     SET default_transaction_isolation = 'read committed';
