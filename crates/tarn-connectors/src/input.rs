@@ -153,7 +153,8 @@ pub trait Reader: Send {
     /// Asks for batches of about this size from now on. What was written as one batch may still come whole.
     fn limit_batches(&mut self, _size_bytes: usize) {}
 
-    /// Has it make sure this often, before it says that there is nothing more, that the store is not holding up the producers.
+    /// Has it say that there is nothing more only if the store holds no message back, and make sure this often that the store
+    /// could take one.
     fn confirm_quiet(&mut self, _every: Duration) {}
 
     /// Whether the store's last answer showed that it has more, so that the next [`poll`](Self::poll) will not wait.

@@ -218,7 +218,9 @@ impl EventLoop {
         let is_same = self.driver.instance.as_ref().is_some_and(|instance| instance.id == id);
         ensure!(is_same, "the control store now holds another run of this job");
         if record.assignment.epoch > self.driver.assignment.epoch {
-            if record.assignment.takeovers != self.driver.assignment.takeovers {
+            let [moves, moves_before] =
+                [&record.assignment, &self.driver.assignment].map(|it| (it.takeovers, it.handovers));
+            if moves != moves_before {
                 *self.process.taken_over_at.lock() = Instant::now();
             }
             self.driver.assignment = record.assignment.clone();

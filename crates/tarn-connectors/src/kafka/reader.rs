@@ -58,7 +58,7 @@ struct Answer {
 
 /// Why a partition's leader has nothing new.
 enum Verdict {
-    /// Nothing has been written. With this is whether the replicas have been looked at too.
+    /// Nothing has been written. With this is whether the replicas have been counted too.
     Quiet { is_confirmed: bool },
     /// It has been replaced, or waits for its replicas.
     Stalled,
@@ -129,7 +129,8 @@ impl KafkaReader {
         let is_due = self.confirmed_at.is_none_or(|at| at.elapsed() >= every);
         Box::pin(async move {
             let is_stalled = client.has_leader_after(&partition, epoch).await?
-                || is_due && client.awaits_replicas(&partition, offset, every).await?;
+                || client.awaits_replicas(&partition, offset).await?
+                || is_due && client.lacks_replicas(&partition, every).await?;
             Ok(if is_stalled { Verdict::Stalled } else { Verdict::Quiet { is_confirmed: is_due } })
         })
     }

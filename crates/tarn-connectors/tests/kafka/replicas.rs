@@ -28,6 +28,22 @@ async fn a_partition_that_waits_for_a_follower_is_not_said_to_be_quiet() {
 }
 
 #[tokio::test]
+async fn a_message_that_waits_for_a_follower_is_seen_however_lately_the_replicas_were_counted() {
+    let servers = Servers::start("kafka", &["--count", "3", "--heap", "256m"]);
+    let job = Job::on(&servers.endpoints);
+    let kafka = job.claim().await;
+    let shape = "--create --topic idle --replica-assignment 1:3 --config min.insync.replicas=1";
+    job.outsider.tool("TopicCommand", &Vec::from_iter(shape.split(' ')));
+    let mut reader = kafka.read("idle", 0, 0);
+    reader.confirm_quiet(Duration::from_secs(600));
+    assert!(settled(async || reader.poll().await).await.unwrap().is_none());
+    servers.order("kill", "kafka-3").await;
+    job.outsider.produce("idle", &["key:value"], &["-X", "acks=1"]);
+    let answer = eventually("the follower is dropped", async || reader.poll().await.ok()).await;
+    assert!(answer.is_some(), "a message was waiting to be copied");
+}
+
+#[tokio::test]
 async fn a_reader_goes_on_in_a_new_replica_that_never_saw_the_epoch_which_it_read_last() {
     let servers = Servers::start("kafka", &["--count", "3", "--heap", "256m", "--set", "log.cleaner.backoff.ms=100"]);
     let job = Job::on(&servers.endpoints);

@@ -23,9 +23,9 @@ pub(crate) struct WatermarkDelay {
 }
 
 impl WatermarkDelay {
-    /// For a task that has been live before, and has come so far.
-    pub fn starting_at(released: Watermark) -> WatermarkDelay {
-        WatermarkDelay { released, ..WatermarkDelay::default() }
+    /// For a task whose replay has come so far. That is released by its first step, which waits for every partition again.
+    pub fn starting_at(replayed: Watermark) -> WatermarkDelay {
+        WatermarkDelay { held: [(Instant::now(), replayed)].into(), ..WatermarkDelay::default() }
     }
 
     /// Takes the watermark after a step.
@@ -56,6 +56,14 @@ impl WatermarkDelay {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replay_does_not_pass_a_partition_that_has_not_been_asked_since() {
+        let mut delay = WatermarkDelay::starting_at(Watermark::at(100));
+        assert!(delay.apply(Watermark::at(100)).time_us == 0 && delay.wants_step(Instant::now()));
+        delay.note(Watermark::at(40), Instant::now());
+        assert_eq!(delay.apply(Watermark::at(40)).time_us, 40);
+    }
 
     #[test]
     fn a_busy_partition_does_not_pass_what_an_idle_one_has_had_since_its_last_answer() {

@@ -82,13 +82,15 @@ impl Client {
         self.retry(|| self.gathered_offset(&self.gathered_offsets.log_ends, partition, End::Appended)).await
     }
 
-    /// Whether a partition that has nothing to read at `offset` owes that to its replicas, and not to its producers: it has
-    /// messages that are not replicated yet, or too few replicas to take any. It goes by metadata of up to this `age`.
-    pub async fn awaits_replicas(&self, partition: &Partition, offset: u64, age: Duration) -> Result<bool> {
+    /// Whether a partition that has nothing to read at `offset` has messages that are not replicated yet.
+    pub async fn awaits_replicas(&self, partition: &Partition, offset: u64) -> Result<bool> {
         let _turn = self.await_turn(partition).await?;
-        if self.log_end(partition).await? > offset {
-            return Ok(true);
-        }
+        Ok(self.log_end(partition).await? > offset)
+    }
+
+    /// Whether a partition has too few replicas to take any message. It goes by metadata of up to this `age`.
+    pub async fn lacks_replicas(&self, partition: &Partition, age: Duration) -> Result<bool> {
+        let _turn = self.await_turn(partition).await?;
         self.retry(|| self.refresh_if_older(age)).await?;
         let (layout, index) = (self.retry(|| self.existing_layout(&partition.topic)).await?, partition.index as u32);
         let (in_sync, replicas) = (layout.in_sync(index), layout.replicas(index).len());

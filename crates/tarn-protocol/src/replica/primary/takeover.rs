@@ -157,10 +157,9 @@ impl Primary {
         self.phase = Phase::Live;
         self.inputs.replaying_at = None;
         self.inputs.arrivals.go_live();
-        // Its input may have woken while it was down.
-        self.promises.iter_mut().for_each(|promises| promises.wake());
         self.sink.iter_mut().for_each(|sink| sink.go_live());
         cx.driver.go_live(self.role, &cx.shared.record);
+        self.promises.iter_mut().for_each(|promises| promises.go_live(self.offset, cx.driver.watermark(self.role)));
         self.hold_calls(cx);
         cx.driver.mark(self.role.task, TraceEvent::WentLive);
     }

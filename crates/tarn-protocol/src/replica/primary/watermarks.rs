@@ -20,6 +20,8 @@ pub(super) struct Promises {
     /// Only a step says that a task has woken, so one that can take none does not count as idle meanwhile.
     pub may_have_woken: bool,
     pub promised: Promised,
+    /// A replay passes over partitions that were idle then, and may have woken since. So its watermarks are not reported.
+    is_live: bool,
     /// The later ones, each with the length of the log with its step in it.
     pending: VecDeque<(u64, Watermark)>,
 }
@@ -49,9 +51,15 @@ impl Promises {
         self.promised.highest_us = watermark.time_us.max(self.promised.highest_us);
     }
 
+    /// Takes the watermark that may be reported for all that was replayed. Its input may have woken while it was down.
+    pub fn go_live(&mut self, log_end: u64, watermark: Watermark) {
+        self.is_live = true;
+        self.push(log_end, Watermark { is_idle: false, ..watermark });
+    }
+
     pub fn push(&mut self, log_end: u64, watermark: Watermark) {
         let last = self.pending.back().map_or(self.reported, |(_, last)| *last);
-        if watermark == last {
+        if watermark == last || !self.is_live {
             return;
         }
         if last.is_idle && !watermark.is_idle {
@@ -62,7 +70,7 @@ impl Promises {
     }
 
     /// Takes back every word that the task is idle. To be waited for is always safe, so this need not queue.
-    pub fn wake(&mut self) {
+    fn wake(&mut self) {
         self.reported.is_idle = false;
         self.pending.iter_mut().for_each(|(_, earlier)| earlier.is_idle = false);
     }
@@ -98,8 +106,20 @@ mod tests {
     }
 
     #[test]
+    fn what_a_replay_has_reached_is_reported_only_as_far_as_the_live_task_vouches_for_it() {
+        let mut promises = Promises::default();
+        promises.push(1, Watermark { is_idle: true, ..Watermark::at(30) });
+        promises.settle(1, || 1);
+        assert_eq!(promises.to_report(), Watermark::default());
+        promises.go_live(2, Watermark { is_idle: true, ..Watermark::at(10) });
+        promises.settle(2, || 2);
+        assert_eq!(promises.to_report(), Watermark::at(10));
+    }
+
+    #[test]
     fn a_task_that_has_woken_is_waited_for_before_its_step_is_final() {
         let mut promises = Promises::default();
+        promises.go_live(0, Watermark::default());
         promises.push(1, Watermark { is_idle: true, ..Watermark::at(10) });
         promises.settle(1, || 1);
         assert!(promises.reported.is_idle);
