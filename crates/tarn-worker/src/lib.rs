@@ -29,7 +29,6 @@ mod source;
 mod task;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Once};
@@ -46,6 +45,7 @@ use tarn_runtime::monitor::counters::Counters;
 use tarn_runtime::settings::Settings;
 use tarn_runtime::threads;
 use tarn_state::Pool;
+use tarn_threads::{CeilingMutex, Mutex};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -68,7 +68,7 @@ pub(crate) struct Process {
     read_ahead: Arc<source::read_ahead::ReadAhead>,
     inbox: inbox::Inbox,
     counters: Counters,
-    pending_metrics: Mutex<metrics::gauges::PendingMetrics>,
+    pending_metrics: CeilingMutex<metrics::gauges::PendingMetrics>,
     health: Mutex<metrics::http::Health>,
     /// The least time between a source's small fetches, which follows the pacer.
     fetch_interval: Mutex<Duration>,
@@ -97,7 +97,7 @@ pub(crate) struct Process {
     ledger: Handle,
     lookups: Handle,
     transfers: Handle,
-    bulk: Handle,
+    bulk: threads::Bulk,
 }
 
 impl Process {
@@ -107,7 +107,7 @@ impl Process {
         clock: Clock,
         dir: PathBuf,
         models: Arc<models::Library>,
-        [stores, lookups, bulk]: [Handle; 3],
+        (stores, lookups, bulk): (Handle, Handle, threads::Bulk),
     ) -> Result<(Process, Receiver<inbox::Note>)> {
         let transfers = threads::runtime("transfers")?;
         let (inbox, notes) = inbox::Inbox::new()?;
@@ -128,7 +128,7 @@ impl Process {
             uploaded_bytes: Arc::default(),
             ledger_scans: Default::default(),
             counters: Counters::default(),
-            pending_metrics: Mutex::default(),
+            pending_metrics: CeilingMutex::default(),
             health: Mutex::default(),
             fetch_interval: Mutex::new(job.settings.flush_interval),
             taken_over_at: Mutex::new(std::time::Instant::now()),
@@ -184,7 +184,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         // If it is refused, the worker only takes more memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::lookups_runtime()?, threads::bulk_runtime()?);
+    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::lookups_runtime()?, threads::Bulk::new()?);
     let _inside = stores.enter();
     let job = Job::new(settings, program.clone())?;
     lookups.block_on(async { program.warm_up() });
@@ -206,7 +206,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pid: std::process::id(),
     };
     tracing::info!("worker {} on host {} is listening at {}", me.name, me.host, me.address);
-    let (process, notes) = Process::new(job, me, clock, dir, models, [stores.clone(), lookups, bulk])?;
+    let (process, notes) = Process::new(job, me, clock, dir, models, (stores.clone(), lookups, bulk))?;
     let process = process.share();
     let local = process.local.clone();
     threads::before_dying(move |_| local.warn_successor());
@@ -219,6 +219,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _serving = stores.block_on(upgrade::take_over(&process.job, serve))?;
     let coordinators = net::coordinator_client::CoordinatorClient::start(process.clone())?;
     let _heeding = threads::BackgroundTask::start(&stores, heed(process.clone(), signal(SignalKind::terminate())?));
+    tarn_threads::become_event_loop();
     event_loop::run(process, notes, coordinators)
 }
 

@@ -82,12 +82,8 @@ impl Replication for WorkerDriver {
     fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
         let keeper = self.replica(standby).keeper().holder();
         let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
-        let follow = move |mark| {
-            Some(BackgroundTask::start(
-                &process.bulk,
-                snapshot_copy::follow(process.clone(), standby, source, keeper, mark),
-            ))
-        };
+        let follow =
+            move |mark| Some(process.bulk.start(snapshot_copy::follow(process.clone(), standby, source, keeper, mark)));
         self.replica(standby).follow_when_applied(Box::new(follow));
     }
 

@@ -35,7 +35,7 @@ pub(crate) async fn restore(
     former: Option<crate::restore::other_code::Maker>,
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
-    let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
+    let transfer = process.pending_metrics.with(|it| it.begin(primary.task, Work::Restore));
     let _restoring = process.stored_files.note_restore();
     let ledger = OptionFuture::from(ledger.map(Share::pages)).map(Option::transpose);
     // Other code and a waiver may have to look at every row first.
@@ -175,7 +175,7 @@ async fn open_lazily(
     keeper: &Holder,
     transfer: &Transfer,
 ) -> Result<Option<(State, Bytes)>, Halt> {
-    if !keeper.hold(part, snapshot).await {
+    if !keeper.hold(part, snapshot) {
         return Ok(None);
     }
     tracing::info!("task {}'s checkpoint is not all on this disk, and it starts before the rest has come", id.task);

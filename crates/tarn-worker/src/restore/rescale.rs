@@ -203,7 +203,7 @@ impl Heir {
 
     /// A forebear's rows and its meta.
     async fn load(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), Halt> {
-        let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
+        let transfer = self.process.pending_metrics.with(|it| it.begin(self.role.task, Work::Restore));
         let id = SnapshotId { task: forebear.task, ..checkpoint };
         match load(&self.process, &self.instance, id, &transfer).await {
             Ok((state, part)) => Ok((state, meta_at_rest(&part)?)),
@@ -223,7 +223,7 @@ impl Heir {
 
     /// As [`load`](Heir::load), but it may leave the files to the task's keeper.
     async fn load_sole(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), Halt> {
-        let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
+        let transfer = self.process.pending_metrics.with(|it| it.begin(self.role.task, Work::Restore));
         let own = first_id_since((checkpoint.instance, self.instance.generation), self.role.task);
         let (heir, ids) = (self.clone(), (SnapshotId { task: forebear.task, ..checkpoint }, own));
         let reads_no_rows = async move |part: Bytes| {

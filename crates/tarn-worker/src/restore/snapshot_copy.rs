@@ -12,8 +12,7 @@ use crate::inbox::Note;
 use anyhow::{Context, Result};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
@@ -29,6 +28,7 @@ use tarn_state::{
     Checkpoints, Chore, Error, Fetch, Mark, PendingSnapshot, Pool, Precedence, Segment, Snapshot, SnapshotId, State,
     StoredPart, Transfer,
 };
+use tarn_threads::Mutex;
 
 /// A copy that stands still for this long starts again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -162,7 +162,7 @@ pub(crate) async fn copy(
     let first_mark = Arc::new(Mutex::new(None));
     let (marking, keeper) = (first_mark.clone(), copying.0.clone());
     let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
-        let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
+        let transfer = process.pending_metrics.with(|it| it.begin(standby.task, Work::Copy));
         let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
         fetch.precedence = precedence;
         // The object store may not keep the runs that a short way has.
@@ -267,7 +267,7 @@ fn hold_part(
     };
     let read = run_on(&process.transfers, async move { tokio::time::timeout(patience, read).await.ok()? });
     let part = process.transfers.block_on(read).filter(|part| is_of_use(snapshot, Some(part)))?;
-    process.transfers.block_on(keeper.hold(&part, snapshot)).then_some(part)
+    keeper.hold(&part, snapshot).then_some(part)
 }
 
 fn open(
@@ -287,8 +287,7 @@ fn open(
 pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, keeper: Holder, mark: Mark) {
     let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
         process.local.take_up(fetch.snapshot());
-        let unkept = process.transfers.block_on(keeper.unkept(fetch.snapshot()));
-        let unkept = HashSet::<_>::from_iter(unkept.iter().map(|file| file.info().name));
+        let unkept = keeper.unkept(fetch.snapshot());
         fetch.take(|file| unkept.contains(&file.info().name), &Transfer::default())?;
         process.inbox.post(Note::Followed(standby, mark, fetch.snapshot().clone()));
         Ok(fetch.end())

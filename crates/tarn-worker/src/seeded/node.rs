@@ -54,7 +54,8 @@ impl Node {
         let (front, back) = (listen()?, listen()?);
         let (name, address) = (format!("worker-{id}"), front.local_addr()?.to_string());
         let me = Member { id: WorkerId(id), host: name.clone(), name, address, ..Member::default() };
-        let (models, runtimes) = (models::Library::new(&job)?, [runtime.clone(), runtime.clone(), runtime.clone()]);
+        let (models, runtimes) =
+            (models::Library::new(&job)?, (runtime.clone(), runtime.clone(), threads::Bulk::new()?));
         let (process, notes) = Process::new(job, me, Clock::start(), dir, models, runtimes)?;
         let process =
             Process { pool: Pool::new(MEMORY_BYTES)?, snapshots: Snapshots::new(u64::MAX), ..process }.share();

@@ -50,7 +50,7 @@ impl Keeping {
     /// Fails if the files are to be asked for anew, and does not return if one is lost.
     async fn fetch(&self, (part, files): Batch) -> Result<(), ()> {
         let (process, (origin, tick)) = (&self.process, part.origin());
-        let transfer = process.pending_metrics.lock().begin(self.id.task, Work::Download);
+        let transfer = process.pending_metrics.with(|it| it.begin(self.id.task, Work::Download));
         let _tally = Tally(process, &transfer);
         let missing = || Vec::from_iter(files.iter().filter(|file| !file.is_here()).cloned());
         let fetch = || part.fetch_behind(&process.stored_files, missing(), &transfer);

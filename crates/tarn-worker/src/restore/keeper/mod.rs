@@ -14,10 +14,12 @@ mod following;
 use super::lazy_copy::is_awaited;
 use crate::Process;
 use books::Books;
+use std::collections::HashSet;
 use std::sync::Arc;
 use tarn_protocol::{Role, Tick};
-use tarn_runtime::threads::{BackgroundTask, run_on};
-use tarn_state::{Checkpoints, Mark, Segment, Snapshot, SnapshotId, StoredPart};
+use tarn_runtime::threads::BackgroundTask;
+use tarn_state::{Checkpoints, Mark, Name, Segment, Snapshot, SnapshotId, StoredPart};
+use tarn_threads::at_ordinary_priority;
 use tokio::sync::watch;
 
 /// Dropping it ends its work.
@@ -27,8 +29,7 @@ pub(crate) struct Keeper {
     _keeping: BackgroundTask,
 }
 
-/// By which a restore or a copy leaves files to a keeper. Any thread may use it, since only the keeper's own takes the lock that
-/// the event loop takes.
+/// By which a restore or a copy leaves files to a keeper. A lowered thread may use it.
 #[derive(Clone)]
 pub(crate) struct Holder {
     books: watch::Sender<Books>,
@@ -126,23 +127,21 @@ impl Keeper {
 
 impl Holder {
     /// Has `part` stand in for those files of `snapshot` that it stores. False if it may have been pruned.
-    pub async fn hold(&self, part: &Arc<StoredPart>, snapshot: &Snapshot) -> bool {
-        let (Holder { books, process }, part, missing) = (self.clone(), part.clone(), snapshot.view().missing());
-        let hold = async move { books.send_if_modified(|books| books.hold(&process.stored_files, &part, &missing)) };
-        run_on(&self.process.transfers, hold).await
+    pub fn hold(&self, part: &Arc<StoredPart>, snapshot: &Snapshot) -> bool {
+        let (reads, missing) = (&self.process.stored_files, snapshot.view().missing());
+        at_ordinary_priority(|| self.books.send_if_modified(|books| books.hold(reads, part, &missing)))
     }
 
     /// The files of `snapshot` that must be fetched before a state is given it: those that it lacks, unless the keeper has them
     /// and they need not be [awaited](is_awaited). The answer stays true for as long as the snapshot is kept.
-    pub async fn unkept(&self, snapshot: &Snapshot) -> Vec<Arc<Segment>> {
-        let (books, missing) = (self.books.clone(), snapshot.view().missing());
-        let sift = async move {
-            let books = books.borrow();
+    pub fn unkept(&self, snapshot: &Snapshot) -> HashSet<Name> {
+        let missing = snapshot.view().missing();
+        at_ordinary_priority(|| {
+            let books = self.books.borrow();
             let is_left =
                 |file: &Segment| books.has(file) && books.part_of(file).is_some_and(|it| !is_awaited(it, file));
-            missing.into_iter().filter(|file| !is_left(file)).collect()
-        };
-        run_on(&self.process.transfers, sift).await
+            missing.iter().filter(|file| !is_left(file)).map(|file| file.info().name).collect()
+        })
     }
 }
 
