@@ -167,9 +167,9 @@ impl Checkpoints {
         Ok((patient_store, root.parent().and_then(|job| job.parent()).unwrap_or_default()))
     }
 
-    /// The checkpoints of a job in a store of the caller's own, such as one that a test controls.
+    /// Checkpoints under `job/` in a store of the caller's own, such as one that a test controls.
     pub fn in_store(store: impl ObjectStore) -> Checkpoints {
-        Checkpoints::on(store, "", ObjectPath::default(), None)
+        Checkpoints::on(store, "", "job".into(), None)
     }
 
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {

@@ -31,7 +31,7 @@ pub struct Bucket(pub Arc<InMemory>, pub watch::Sender<Held>);
 #[async_trait::async_trait]
 impl ObjectStore for Bucket {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        let is_part = location.as_ref().starts_with("parts/");
+        let is_part = location.as_ref().starts_with("job/parts/");
         let is_download =
             matches!(&options.range, Some(GetRange::Bounded(it)) if it.end - it.start >= DOWNLOAD_BYTES_MIN);
         let may_pass = |held: &Held| !(held.all || if is_part { held.parts } else { is_download && held.downloads });

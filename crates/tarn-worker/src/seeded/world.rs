@@ -3,7 +3,7 @@
 use super::gates::Held;
 use super::node::Node;
 use crate::replica::Replica;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ const TASK: TaskId = TaskId(0);
 const KEYS: u16 = 400;
 /// After this many rounds a wait lets the primary and the uploader read the bucket, since that may be what it waits for.
 const GATED_ROUNDS_MAX: usize = 150;
+const SETTLING_ROUNDS: usize = 60;
 const STUCK_AFTER: Duration = Duration::from_secs(120);
 
 type Rows = BTreeMap<u16, Vec<u8>>;
@@ -99,7 +100,7 @@ impl<'a> World<'a> {
             45..60 if self.has_joined(other) => {
                 self.held_up(other, World::take_steps);
                 self.take_over(other);
-                self.random.bool().then(|| self.lose_an_object());
+                (self.random.u8(..4) == 0).then(|| self.lose_an_object());
             }
             60..64 if self.has_joined(other) => self.take_over(other),
             64..69 if self.has_joined(other) => self.trade(other),
@@ -110,19 +111,22 @@ impl<'a> World<'a> {
             81..87 => self.set_gates(place),
             _ => self.open_gates(),
         }
-        let rounds = self.random.usize(..12);
-        self.linger(rounds);
+        self.pause();
         self.check_replicas();
     }
 
     fn take_steps(&mut self) {
-        for _ in 0..self.random.usize(1..5) {
-            // A few keys change again and again.
-            let (count, among) = (self.random.usize(1..30), if self.random.bool() { KEYS / 10 } else { KEYS });
-            let keys = Vec::from_iter((0..count).map(|_| self.random.u16(..among)));
-            let edit = [poke, poke, poke, resize, resize, fill, fill, |_: &mut _, value: &mut Vec<u8>| value.clear()];
-            let edit = edit[self.random.usize(..edit.len())];
-            self.step(keys, edit);
+        for _ in 0..self.random.usize(2..8) {
+            // A few keys are patched again and again, and seldom written whole. So their patches pile up in a standby's backlog.
+            let (count, among) = (self.random.usize(1..30), if self.random.bool() { KEYS / 20 } else { KEYS });
+            let mut keys = |among| Vec::from_iter((0..count).map(|_| self.random.u16(..among)));
+            let (patched, replaced) = (keys(among), keys(KEYS));
+            match self.random.u8(..8) {
+                0..2 => self.step(patched, poke),
+                2..4 => self.step(patched, resize),
+                4..7 => self.step(replaced, fill),
+                _ => self.step(replaced, |_, value| value.clear()),
+            }
             self.random.bool().then(|| self.cut());
         }
     }
@@ -137,7 +141,8 @@ impl<'a> World<'a> {
         self.set_gates(place);
         event(self);
         (0..self.random.usize(..3)).for_each(|_| self.pass_a_checkpoint());
-        self.random.bool().then(|| self.nodes[place].open_bucket());
+        (self.random.u8(..3) > 0).then(|| self.nodes[place].open_bucket());
+        self.pause();
     }
 
     fn await_joining(&mut self, place: usize) {
@@ -158,7 +163,8 @@ impl<'a> World<'a> {
                 self.change_thinness(place);
             }
         }
-        self.complete_a_checkpoint();
+        // The first may have been begun by a former primary.
+        (0..2).for_each(|_| self.complete_a_checkpoint());
         self.cut();
         let is_whole =
             |node: &Node| node.driver.counts_on().is_none() && node.driver.replicas.values().all(Replica::is_readable);
@@ -166,6 +172,9 @@ impl<'a> World<'a> {
         for place in 0..3 {
             assert!(rows_of(self.state(place)) == self.now, "worker {place} has other rows than the map");
         }
+        self.prune();
+        let parts = self.nodes[0].process().stores.block_on(self.bucket.list(Some(&"job/parts".into())).count());
+        assert_eq!(parts, 1, "all checkpoints but the last are pruned");
         (0..3).for_each(|place| self.end_role(place));
         self.nodes.iter().for_each(|node| drop(node.process().local.keep_only_from(Tick::MAX)));
     }
@@ -223,7 +232,13 @@ impl<'a> World<'a> {
         std::thread::sleep(Duration::from_micros(200));
     }
 
-    fn linger(&mut self, rounds: usize) {
+    /// Work in the background either hardly moves, or most likely gets as far as its gates allow.
+    fn pause(&mut self) {
+        let rounds = if self.random.bool() { self.random.usize(..5) } else { SETTLING_ROUNDS };
+        self.take_rounds(rounds);
+    }
+
+    fn take_rounds(&mut self, rounds: usize) {
         (0..rounds).for_each(|_| self.take_round());
     }
 
@@ -241,7 +256,7 @@ impl<'a> World<'a> {
 
     fn set_gates(&mut self, place: usize) {
         let held = Held { parts: self.random.bool(), downloads: self.random.bool(), all: false };
-        let bytes_max = [1, 12 << 10, 100 << 10, usize::MAX][self.random.usize(..4)];
+        let bytes_max = [1, 12 << 10, 100 << 10, 200 << 10, usize::MAX][self.random.usize(..5)];
         self.tell(format!("worker {place} has {held:?}, and the primary sends {bytes_max} bytes"));
         self.nodes[place].bucket.send_replace(held);
         self.nodes[self.primary].line.send_modify(|line| line.bytes_max = bytes_max);
@@ -419,8 +434,13 @@ impl<'a> World<'a> {
             if self.has_joined(other) { self.nodes[other].driver.forget(seat.role) } else { self.end_role(other) }
         }
         self.wait("the new primary can start", |world| world.replica(place).is_some_and(Replica::can_start));
-        let rounds = self.random.usize(..40);
-        self.linger(rounds);
+        if self.random.bool() {
+            // Its downloads end before it has written anything.
+            self.nodes[place].open_bucket();
+            self.take_rounds(SETTLING_ROUNDS);
+            self.wait("the downloads end", |world| !world.nodes[place].process().stored_files.are_in_use());
+        }
+        self.pause();
     }
 
     fn change_thinness(&mut self, place: usize) {
@@ -453,7 +473,7 @@ impl<'a> World<'a> {
             return;
         }
         let runtime = self.nodes[0].process().stores.clone();
-        let objects: Vec<_> = runtime.block_on(self.bucket.list(Some(&"files".into())).try_collect()).unwrap();
+        let objects: Vec<_> = runtime.block_on(self.bucket.list(Some(&"job/files".into())).try_collect()).unwrap();
         let Some(largest) = objects.into_iter().max_by_key(|object| object.size) else { return };
         self.tell(format!("{} is lost", largest.location));
         runtime.block_on(self.bucket.delete(&largest.location)).unwrap();
