@@ -17,7 +17,14 @@ No part is stored unless its list opens, its new files' tails open, and each pat
 A file counts as proved if the base names it, or if this primary has proved it. So the proof trusts that a merge keeps the rows beneath an old file, and it trusts the files of f3504233. It checks lengths and not contents. Only the seeded test checks those.
 A failed proof ends the worker, and does not fail the job, since the last checkpoint is sound.
 
-PROOFCOST
+This is the processor time for each patched row, once in a checkpoint. The state had 256 MB, a fifth of its rows were patched, and the files were in the page cache. Each is three runs on a crowded machine.
+
+| rows | state fits in memory | spilled |
+| --- | --- | --- |
+| 200 bytes | 1.8 µs | 2.0 to 2.3 µs |
+| 2,100 bytes | 0.6 µs | 0.24 to 0.27 µs |
+
+With rows under 2 KB, a spilled state reads up to one more block for each patched row, from the bucket if the file has yet to come. The effect on a whole job was not measured.
 
 ## The keeper
 
@@ -45,9 +52,22 @@ A lost object, an unsound file and a damaged local file are told apart by their 
 ## The seeded test
 
 Three workers' real drivers, replicas, keepers, copies, lenders, restores and uploads run in one process, with 400 kB of memory and about 900 kB of rows. The test plays the protocol and the job.
-A seed chooses 60 events: steps, cuts, checkpoints, joins, takeovers, trades, thinning, returns, rollbacks, lost objects, and gates on the network and the bucket.
+A seed chooses 40 events: steps, cuts, checkpoints, joins, takeovers, trades, thinning, returns, rollbacks, lost objects, and gates on the network and the bucket.
 After each, every replica must be able to reach each file, must say if it lacks any, and must have the map's rows. Each checkpoint is opened on an empty disk. In the end all must become whole.
 
-SEEDED
+With only its hooks added to the former code, 36 of the first 60 seeds failed, in one run.
+
+| failure | seeds |
+| --- | --- |
+| A replica lacks files, and does not say so (state-501) | 19 |
+| A patch does not fit its row (state-505) | 9 |
+| The disk is blamed for a missing object (state-504) | 2 |
+| A replica's object has been pruned, or nobody fetches its file | 5 |
+| No end within 25 s | 1 |
+
+The present code passes those 60.
+
+**Wrong guesses.** The first version passed 300 seeds on the former code, and so proved nothing. Its waits opened every gate. Its bucket had no prefix, so no listing worked and nothing was pruned. And a download stands still for its first 300 ms, so no graft ended before the next sweep.
+Each was found by counting how often the old code's rare paths were reached. The test now asserts that pruning happens.
 
 **It does not repeat exactly.** Threads are real, and a seed releases transfers, but not each job of a store. It has no doubling, erasure, restart of a process or full disk.

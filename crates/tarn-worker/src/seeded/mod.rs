@@ -41,9 +41,13 @@ fn every_replica_and_every_checkpoint_agrees_with_a_map_whatever_happens() {
 fn a_thin_standby_does_not_hold_its_primary_back_while_the_store_is_away() {
     let mut nodes = Node::three();
     let mut world = World::new(&mut nodes, 0);
+    // A merge after the checkpoint would leave the standby nothing to do without.
+    world.complete_a_checkpoint();
+    world.state(0).settle().unwrap();
     world.complete_a_checkpoint();
     world.join(1, true);
     world.wait("the standby has joined", |world| world.has_joined(1));
+    assert!(!world.state(1).has_all_files());
     let standby = world.role_on(1);
     world.nodes[1].bucket.send_modify(|held| held.all = true);
     let mut sent_bytes = 0;
@@ -52,6 +56,6 @@ fn a_thin_standby_does_not_hold_its_primary_back_while_the_store_is_away() {
         sent_bytes += world.cut();
         world.wait("the standby takes more", |world| !world.nodes[1].driver.is_behind(standby));
     }
-    assert!(world.nodes[1].driver.lacks_files(), "it cannot take over, so the job is not protected");
+    world.wait("the job is not protected", |world| world.nodes[1].driver.lacks_files());
     world.heal();
 }

@@ -195,7 +195,7 @@ impl<'a> World<'a> {
         self.nodes[place].driver.replicas.values().next()
     }
 
-    fn state(&mut self, place: usize) -> &mut State {
+    pub fn state(&mut self, place: usize) -> &mut State {
         self.nodes[place]
             .driver
             .replicas
