@@ -124,7 +124,9 @@ impl CoordinatorLoop {
             () if matches!(record.progress.phase, JobPhase::Resuming { .. }) => JobState::RollingBack,
             () if record.progress.phase != JobPhase::Running => JobState::Stopping,
             () if self.coordinator.awaits_rollback(self.process.clock.now()) => JobState::RollingBack,
-            () if self.coordinator.is_reading_stopping_point() => JobState::Recovering,
+            () if self.coordinator.all_are_live() && self.coordinator.is_reading_stopping_point() => {
+                JobState::Recovering
+            }
             () if self.coordinator.all_are_live() && !awaits_eviction => JobState::Running,
             () if record.has_cut() && !record.assignment.tasks.is_empty() => JobState::Recovering,
             () if record.assignment.rollbacks == 0 => JobState::Starting,
