@@ -1,0 +1,287 @@
+"""Open bugs of going back, `tarn recover`, shared imports and certificates; see docs/known-issues.md."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pandas as pd
+from known_issues import expect, known_issue, launch, script, settled, stop
+from support import PATIENCE_S, PROGRAMS, Launcher, server, wait_for
+from test_imports import create_input
+
+RARELY = "--checkpoint-interval=1h"
+
+COUNTS = """
+class Total(tarn.State):
+    count: int = 0
+
+def count(_: str, total: Total) -> int:
+    total.count += 1
+    return total.count
+
+job = tarn.Job("cards", version=0)
+job.source("in", tarn.Text()).key_by(lambda it: it).process(count).sink("out")
+"""
+
+CHARGES = """
+import json
+
+async def bank(what: str, idempotency_key: str) -> str:
+    with open("bank", "a") as file:
+        print(json.dumps([what, idempotency_key]), file=file)
+    return what
+
+def note(what: str, all: list[str]) -> list[str]:
+    all.append(what)
+    return all
+
+job = tarn.Job("billing")
+orders = job.source("in", tarn.Text()).key_by(lambda it: it)
+orders.lookup(bank, ask=lambda it: it, finish=lambda _, it: it).process(note).sink("out")
+"""
+
+
+def attempt(job: Launcher, *words: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(["tarn", *words], env=job.variables, capture_output=True, text=True)
+
+
+def save_and_stop(job: Launcher, name: str) -> None:
+    job.tarn("savepoint", "--stop", str(job.folder / name))
+    job.process.wait(PATIENCE_S)
+
+
+def most_keys_of_a_call(folder: Path) -> int:
+    """How often a service that honours idempotency keys has acted on one request."""
+    calls = {tuple(json.loads(line)) for line in (folder / "bank").read_text().splitlines()}
+    return max(sum(what == other for other, _ in calls) for what, _ in calls)
+
+
+def lose_part(folder: Path, task: int) -> None:
+    for part in folder.glob(f"tarn-data/checkpoints/*/*/parts/*_{task}"):
+        part.unlink()
+
+
+@known_issue("tools-609")
+def test_a_leftover_from_does_not_take_the_job_back_unasked_after_a_later_import_has_failed(tmp_path: Path) -> None:
+    with launch(tmp_path, COUNTS) as job:
+        job.await_protection()
+        save_and_stop(job, "january")
+    with launch(tmp_path, COUNTS, "--from=january", "--yes") as job:
+        job.await_protection()
+        job.send("in", "a", "a")
+        job.values("out", 2)
+        save_and_stop(job, "june")
+    flawed = COUNTS.replace("version=0", "version=1") + 'job.migrate("count", lambda old: old.cuont, since=1)'
+    with launch(tmp_path, flawed, "--from=june", "--yes") as job:
+        assert "cuont" in settled(job)
+    with launch(tmp_path, COUNTS, "--from=january") as job:
+        if "--go-back" in settled(job):
+            return
+        job.send("in", "a")
+        counts = wait_for(lambda: it if 3 in (it := job.values("out", 3)) else None)
+        expect(counts, [1, 2, 3], symptom=[1, 2, 1, 2, 3])
+
+
+@known_issue("tools-601")
+def test_the_writes_of_a_source_that_a_savepoint_lacks_keep_their_keys_in_going_back(tmp_path: Path) -> None:
+    with launch(tmp_path, CHARGES) as job:
+        job.await_protection()
+        save_and_stop(job, "monday")
+    code = f"""{CHARGES}
+refunds = job.source("refunds", tarn.Text()).key_by(lambda it: it)
+refunds.lookup(bank, ask=lambda it: it, finish=lambda _, it: it, name="refund").sink("refunded")"""
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        job.send("refunds", "a")
+        job.values("refunded", 1)
+        stop(job)
+    with launch(tmp_path, code, "--from=monday", "--yes") as job:
+        if "TWICE" in settled(job):
+            return
+        job.values("refunded", 2)
+        expect(most_keys_of_a_call(tmp_path), 1, symptom=2)
+
+
+@known_issue("tools-602")
+def test_writes_keep_their_keys_in_an_import_without_a_savepoint(tmp_path: Path) -> None:
+    with launch(tmp_path, CHARGES) as job:
+        job.await_protection()
+        job.send("in", "a")
+        job.values("out", 1)
+        save_and_stop(job, "monday")
+    with launch(tmp_path, CHARGES, "--import=note=monday/note/values", "--yes") as job:
+        if "TWICE" in settled(job):
+            return
+        job.values("out", 2)
+        expect(most_keys_of_a_call(tmp_path), 1, symptom=2)
+
+
+@known_issue("tools-610")
+def test_going_back_does_not_move_the_start_of_a_source_that_the_savepoint_lacks(tmp_path: Path) -> None:
+    def list_after(job: Launcher, word: str) -> list[str]:
+        """The source skips what is sent before it has begun."""
+        job.send("refunds", word)
+        lists = [json.loads(it)["value"] for it in job.tarn("tail", "refunded", "--no-follow").splitlines()]
+        return next((it for it in lists if word in it), [])
+
+    with launch(tmp_path, CHARGES) as job:
+        job.await_protection()
+        save_and_stop(job, "monday")
+    code = f"""{CHARGES}
+job.source("refunds", tarn.Text(), start="latest").key_by(lambda _: 0).process(note, name="refund").sink("refunded")"""
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        wait_for(lambda: list_after(job, "early"))
+        stop(job)
+    with launch(tmp_path, code, "--from=monday", "--yes") as job:
+        if "Nothing has been changed" in settled(job):
+            return
+        expect(set(wait_for(lambda: list_after(job, "last"))), {"early", "last"}, symptom={"last"})
+
+
+@known_issue("tools-603")
+def test_the_writes_of_a_source_that_has_lost_its_part_keep_their_keys_if_recover_says_so(tmp_path: Path) -> None:
+    with launch(tmp_path, CHARGES, RARELY) as job:
+        job.await_protection()
+        job.send("in", "a")
+        job.values("out", 1)
+        job.tarn("checkpoint")
+    lose_part(tmp_path, 0)
+    with launch(tmp_path, CHARGES, RARELY) as job:
+        assert "cannot restore the state of task 0" in settled(job)
+        if "TWICE" in job.tarn("recover", "--yes"):
+            return
+        job.values("out", 2)
+        expect(most_keys_of_a_call(tmp_path), 1, symptom=2)
+
+
+@known_issue("tools-604")
+def test_a_reorder_that_recover_has_emptied_goes_on_or_is_named(tmp_path: Path) -> None:
+    code = """
+job = tarn.Job("order")
+numbers = job.source("in", int).key_by(lambda _: 0)
+numbers.sink("arrived")
+numbers.reorder(lambda it: it, first=1, name="turns").sink("out")"""
+    with launch(tmp_path, code, RARELY) as job:
+        job.await_protection()
+        job.send("in", 1)
+        job.values("out", 1)
+        # A record that was still in flight could be repeated, and would give the reorder its first number.
+        stop(job)
+    lose_part(tmp_path, 1)
+    with launch(tmp_path, code, RARELY) as job:
+        assert "cannot restore the state of task 1" in settled(job)
+        if "next number" in job.tarn("recover", "--yes"):
+            return
+        job.send("in", 2)
+        wait_for(lambda: 2 in job.values("arrived", 2))
+        # It is complete only once all earlier output has been committed.
+        job.tarn("savepoint", str(tmp_path / "after"))
+        expect(job.values("out", 1), [1, 2], symptom=[1])
+
+
+@known_issue("tools-605")
+def test_recover_gets_past_two_large_parts_with_wrong_bytes(tmp_path: Path) -> None:
+    code = """
+import asyncio
+
+async def slow(_: int) -> int:
+    return await asyncio.sleep(3600, 0)
+
+job = tarn.Job("risk")
+texts = job.source("in", tarn.Text()).key_by(lambda it: it[:2])
+texts.lookup(slow, ask=len, finish=lambda *_: 0, read_only=True, timeout=300).sink("out")"""
+
+    def metas() -> list[Path]:
+        return list(tmp_path.glob("tarn-data/checkpoints/*/*/files/*/*_[23]_META"))
+
+    with launch(tmp_path, code, RARELY, parallelism=2) as job:
+        job.await_protection()
+        job.send("in", *[f"{it:02}" * 4000 for it in range(60)])
+        wait_for(lambda: job.tarn("checkpoint") and len({it.name.split("_")[1] for it in metas()}) == 2)
+    for meta in metas():
+        meta.write_bytes(meta.read_bytes()[::-1])
+    with launch(tmp_path, code, RARELY, parallelism=2) as job:
+        assert "does not match its checksum" in settled(job)
+        errors = (attempt(job, "recover", "--yes") for _ in range(4))
+        outcome = any(it.returncode == 0 or "does not match its checksum" not in it.stderr for it in errors)
+        expect(outcome and job.status()["state"] != "failed", True, symptom=False)
+
+
+@known_issue("tools-607")
+def test_an_emptied_task_gets_the_broadcast_state_of_one_that_is_restored_from_a_disk(tmp_path: Path) -> None:
+    code = """
+def judge(_: int, __: None, rules):
+    return len(rules)
+
+job = tarn.Job("rules")
+rules = job.source("rules", tuple[str, int]).broadcast("rules")
+job.source("in", int).key_by(lambda it: it).process_with_broadcast(rules, judge).sink("out")"""
+
+    def lengths(job: Launcher) -> set[int]:
+        count = len(job.tarn("tail", "out", "--no-follow").splitlines())
+        job.send("in", *range(50))
+        return set(job.values("out", count + 50)[count:])
+
+    with launch(tmp_path, code, RARELY, "--tolerate=0", parallelism=2) as job:
+        assert not settled(job)
+        job.send("rules", *[[str(it * 7919**5), it] for it in range(3000)])
+        wait_for(lambda: lengths(job) == {3000})
+        job.tarn("checkpoint")
+        workers = job.status()["workers"]
+    holders = [it["name"] for it in workers if any("judge" in task["stages"] for task in it["tasks"])]
+    assert len(holders) == 2
+    shutil.rmtree(tmp_path / "tarn-data" / holders[0])
+    for file in tmp_path.glob("tarn-data/checkpoints/*/*/files/*/*"):
+        file.unlink()
+    with launch(tmp_path, code, RARELY, "--tolerate=0", parallelism=2) as job:
+        assert "cannot restore" in settled(job)
+        job.tarn("recover", "--yes")
+        expect(lengths(job), {3000}, symptom={0, 3000})
+
+
+@known_issue("tools-608")
+def test_a_launcher_on_etcd_resumes_a_job_that_has_crashed_after_an_upgrade(tmp_path: Path) -> None:
+    with server("etcd", tmp_path / "etcd", 29730) as etcd:
+        with launch(tmp_path, COUNTS, f"--etcd={etcd}") as job:
+            job.await_protection()
+            job.tarn("upgrade", f"--dir={tmp_path}/tarn-data", "--parallelism=2")
+        with launch(tmp_path, COUNTS, f"--etcd={etcd}", parallelism=2) as job:
+            refusal = settled(job)
+            expect("replaced" if "has replaced this one" in refusal else refusal, "", symptom="replaced")
+
+
+@known_issue("tools-611")
+def test_a_share_that_was_written_to_another_store_is_refused(tmp_path: Path) -> None:
+    pd.DataFrame({"key": ["a", "d"], "count": [7, 7]}).to_parquet(tmp_path / "all.parquet")
+    with server("etcd", tmp_path / "etcd", 29750) as etcd, server("kafka", tmp_path / "kafka", 29760) as kafka:
+        flags = [f"--import=count={tmp_path}/all.parquet", "--import-shares=2", f"--etcd={etcd}", f"--kafka={kafka}"]
+        create_input(kafka)
+        for share, store in enumerate(["shared", "elsewhere"]):
+            words = ["import-share", f"--share={share}", "--parallelism=2", f"--tarn-command={PROGRAMS}/tarn"]
+            words += [*flags, f"--checkpoints={tmp_path}/{store}"]
+            if subprocess.run([sys.executable, script(tmp_path, COUNTS), *words], cwd=tmp_path).returncode:
+                assert store == "elsewhere"
+                return
+        with launch(tmp_path, COUNTS, *flags, f"--checkpoints={tmp_path}/shared", parallelism=2) as job:
+            why = settled(job)
+            outcome = "refused" if "Nothing has been changed" in why else "failed" if "is missing" in why else why
+            expect(outcome, "refused", symptom="failed")
+
+
+@known_issue("tools-606")
+def test_a_renewed_certificate_that_the_jobs_own_authority_refuses_is_not_taken(tmp_path: Path) -> None:
+    for folder in "certs", "other":
+        subprocess.run([PROGRAMS / "tarn", "certs", tmp_path / folder], check=True)
+    (tmp_path / "link").symlink_to("certs")
+    with launch(tmp_path, COUNTS, "--tls=link") as job:
+        job.await_protection()
+        log = tmp_path / "tarn-data/worker-1.log"
+        # One link is moved, as Kubernetes does, so no process sees half of the change.
+        shutil.copy(tmp_path / "certs/ca.crt", tmp_path / "other")
+        (tmp_path / "next").symlink_to("other")
+        (tmp_path / "next").replace(tmp_path / "link")
+        words = wait_for(lambda: [it for it in ("keep to the old", "use the renewed") if it in log.read_text()])
+        expect(words, ["keep to the old"], symptom=["use the renewed"])
