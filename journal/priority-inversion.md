@@ -11,7 +11,7 @@ A thread of niceness 19 has a seventieth of an ordinary thread's weight, and wai
 | A store's queue | 0.25 s |
 | Tokio's list of tasks | 0.06 s |
 
-An earlier fix had mended one such lock. Reading the code for this one found fifteen more, so the aim was a rule that can be checked, and not another patch.
+An earlier fix had mended one such lock. Reading the code for this one found over a dozen more, so the aim was a rule that can be checked, and not another patch.
 
 ## Options
 
@@ -20,7 +20,7 @@ An earlier fix had mended one such lock. Reading the code for this one found fif
 | Give all threads one priority | No eviction, but the median wait under that crowd was 0.8 and 1.9 s. With a gap of five levels it was 0.6 and 0.9 s, and a loop still stood for 1.5 s |
 | Locks that lend the waiter's priority | Linux does that only among real-time threads. Not built |
 | A lowered thread raises its priority while it holds a lock | That needs a privilege which containers lack. Not built |
-| Atomics or a published copy for each lock | Each of fifteen would need its own argument, and some guard a change of several fields. It is used where a flag or a count is enough |
+| Atomics or a published copy for each lock | Each would need its own argument, and some guard a change of several fields. It is used where a flag or a count is enough |
 | Only pure computation on lowered threads | Right in principle, but writing a file passes several of those locks. It would have meant rewriting the store. Not built |
 | **An ordinary thread takes the lock on the lowered one's behalf** | Chosen. It is a priority ceiling that needs no privilege, and each lock keeps its meaning |
 
