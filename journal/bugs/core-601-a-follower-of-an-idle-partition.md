@@ -5,7 +5,7 @@
 **Found by** a test of event time under faults, with real processes, at 446ea3de.
 
 **Showed.** A source had `idle_after=10` and a lag of 0.1 s. One broker of six, which only followed an idle partition, was frozen for five seconds, and that partition then got ten punctual records.
-The first two were late, and were missing from their windows. No worker failed. It happened in about one round of three, and in no round with `idle_after=1`.
+The first one or two were late, and were missing from their windows. No worker failed. It happened in three rounds of ten, in none of twelve with `idle_after=1`, and in none of six with a lag of 2 s.
 [The manual](../../docs/time-and-tables.md#idle-partitions) says that "no watermark passes a record that was written to an idle partition in time".
 
 **Cause.** The leader has the records, but says that it has nothing until its follower has copied them. Since [brokers-7](brokers-7-a-dead-follower-made-a-partition-idle.md), a reader asks for the log's end before it believes that.

@@ -5,7 +5,7 @@
 **Found by** a test of event time under faults, with real processes, at 446ea3de.
 
 **Showed.** One source task read a busy partition and an idle one. The workers lost the idle partition's broker for three seconds, and ten punctual records were written to it. The source's worker was killed 0.35 s into that cut.
-Up to five of those records were late, though Kafka had acknowledged each at once, and there was no rollback. None was late without the kill, or when the new primary could reach the broker.
+Up to five of those records were late, though Kafka had acknowledged each at once, and there was no rollback. None was late without the kill, with a lag of 2 s, or when the new primary could reach the broker.
 [The manual](../../docs/time-and-tables.md#idle-partitions) says that "no watermark passes a record that was written to an idle partition in time".
 
 **Cause.** A task's stages pass over a partition for as long as its lease of idleness lasts, and only `WatermarkDelay` keeps that watermark from being reported too soon. A replay has no such delay, and `go_live` starts a new one at the watermark that the replay has reached (`tarn-worker/src/task/mod.rs`).
@@ -16,7 +16,7 @@ By reading the code, a handover has a second hole. It does not count as a takeov
 
 **The likely fix.** In a job with `idle_after`, have a new primary report no more than its idle partitions' own watermarks until each has been asked again. Set `taken_over_at` whenever a source gets a new primary.
 
-**Test.** There is none yet, since the kill must come within the half second that is left of a lease. These steps show it in about two rounds of three.
+**Test.** There is none yet, since the kill must come within the half second that is left of a lease. These steps show it in about half of the rounds.
 
 1. Start six brokers. Give the input a partition on brokers 1 to 3, and one that broker 6 leads. Put the outputs on brokers 1 to 3.
 2. Run a job of parallelism 1 on three workers, with `idle_after=1`, a lag of 0.1 s, windows of 0.1 s and a sink for late records. Write the present time to the first partition every 10 ms.
