@@ -481,6 +481,11 @@ pub struct StepInput<'a> {
     /// For any other task that does: the watermark of its inputs, after `frames`. It may be lower than the last.
     /// For a source, see [`Pace::Waiting`], but the read mark is its own, after `messages`.
     pub watermark: Watermark,
+    /// What [`Timekeeping::release_marks`] gave. If it is empty, no record waits for its sender's watermark.
+    pub release_marks: &'a [u64],
+    /// For a timed source whose `messages` may have waited: a reading of the clock that none came before. Their timestamps
+    /// then say when they came. Otherwise they have just come.
+    pub came_after_us: Option<u64>,
     /// Whether to check a few of its records for stages that are not repeatable. That must change nothing it makes.
     pub is_sampled: bool,
     /// How many timers each stage may fire, if that is fewer than it would by itself. It may be 0.
@@ -553,7 +558,7 @@ pub struct StepOutput {
     pub earliest_answered_us: Option<u64>,
     /// The most timers that any one stage fired.
     pub timers: usize,
-    /// The partition and offset of a record that was too far ahead of the clock to move the watermark, if there was one.
+    /// The partition and offset of a record that was too far ahead of its arrival to move the watermark, if there was one.
     pub far_future: Option<(u32, u64)>,
     /// What the checks of a [sampled](StepInput::is_sampled) step found, and any type that showed a hash order.
     pub unrepeatable: Vec<Unrepeatable>,

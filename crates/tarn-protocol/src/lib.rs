@@ -78,5 +78,5 @@ pub use trace::TraceEvent;
 pub use waiver::{
     CutBack, Repairs, Waiver, emptied_part, frames_between, part_between, part_with_meta, uncommitted_in_part,
 };
-pub use watermark::{Backlog, Reliance, Watermark, Watermarks, with_backlog};
+pub use watermark::{Backlog, BacklogCause, Reliance, Watermark, Watermarks, with_backlog};
 pub use worker::Worker;

@@ -29,14 +29,31 @@ pub struct Backlog {
     pub unread_us: u64,
     /// Whether any of its partitions is behind, or any of its tasks waits for a merge, so that all sources must take part.
     pub is_behind: bool,
+    /// The weightiest reason that any of its sources has had to take part.
+    pub cause: BacklogCause,
+}
+
+/// Why a backlog is being merged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BacklogCause {
+    /// None is, or only a later task has asked for it.
+    #[default]
+    Unknown,
+    /// History is being sent, and is read as it comes. Live records need not wait for it.
+    History,
+    /// Input has waited, so a live record would lack earlier ones.
+    Waiting,
 }
 
 impl Backlog {
     /// The highest [`unread_us`](Self::unread_us) of a merge that goes on.
     pub const ALL_READ_US: u64 = u64::MAX - 1;
 
+    /// That of a source which has read all, but still delays the watermark that came of that.
+    pub const DELAYED_US: u64 = Backlog::ALL_READ_US - 1;
+
     /// That of a stream which has passed on all that it had, and leaves the merge or is never waited for.
-    pub const NONE: Backlog = Backlog { unread_us: u64::MAX, is_behind: false };
+    pub const NONE: Backlog = Backlog { unread_us: u64::MAX, is_behind: false, cause: BacklogCause::Unknown };
 
     /// Whether later tasks may be holding records until it moves.
     pub fn is_under_way(self) -> bool {
@@ -114,6 +131,7 @@ impl Watermark {
             backlog: Backlog {
                 unread_us: self.backlog.unread_us.min(other.backlog.unread_us),
                 is_behind: self.backlog.is_behind || other.backlog.is_behind,
+                cause: self.backlog.cause.max(other.backlog.cause),
             },
         }
     }

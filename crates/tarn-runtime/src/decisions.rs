@@ -71,6 +71,10 @@ pub struct Timing {
     pub shares: Option<Vec<Share>>,
     /// See [`Reliance::as_of`](tarn_protocol::Reliance::as_of).
     pub as_of: Option<Tick>,
+    /// See [`StepInput::came_after_us`](tarn_plan::program::StepInput::came_after_us).
+    pub came_after_us: Option<u64>,
+    /// See [`StepInput::release_marks`](tarn_plan::program::StepInput::release_marks).
+    pub release_marks: Vec<u64>,
 }
 
 pub const NO_TIMERS: u8 = u8::MAX;

@@ -174,6 +174,10 @@ pub trait Timekeeping {
     /// while an input with a long lag is idle. The answer is a decision.
     fn restrain(&self, heard: Watermark, all: &Watermarks) -> Watermark;
 
+    /// For each upstream whose watermark releases records on their way to `features`: the time through which all its tasks
+    /// have sent those, given every vertex's watermark. The answer is a decision.
+    fn release_marks(&self, all: &Watermarks) -> Vec<u64>;
+
     /// For a source that [goes by event time](Timekeeping::event_time): what it may read, given every vertex's watermark. The
     /// answer only guides decisions, so a replay does not ask.
     fn pace(&mut self, all: &Watermarks) -> Pace;
@@ -182,7 +186,7 @@ pub trait Timekeeping {
     /// partitions. It is asked after [`pace`](Timekeeping::pace), and the answer is a decision.
     fn backlog(&mut self, unread: &[super::Unread], clock_us: u64) -> tarn_protocol::Backlog;
 
-    /// Whether it holds records of a backlog, or later tasks may be holding some for it. It is not at rest meanwhile.
+    /// Whether it holds records in order to merge them, or later tasks may be holding some for it. It is not at rest meanwhile.
     fn is_merging(&self) -> bool;
 
     /// Whether a step would let any of those go on. It should take no more frames until they have.

@@ -34,9 +34,14 @@ impl EndWatch {
 }
 
 impl Window {
+    /// The greatest age that one of its messages can have.
+    pub fn age_max(self, now: Instant) -> Duration {
+        self.earliest.map_or(Duration::MAX, |at| now - at)
+    }
+
     /// The age of one of its messages, given the age that its timestamp claims. With neither bound it is [`Duration::MAX`].
     pub fn age(self, now: Instant, claimed: Option<Duration>) -> Duration {
-        let most = self.earliest.map_or(Duration::MAX, |at| now - at);
+        let most = self.age_max(now);
         claimed.unwrap_or(most).min(most).max(now - self.latest)
     }
 }

@@ -21,6 +21,14 @@ impl Rest {
 }
 
 impl Source {
+    /// See [`StepInput::came_after_us`](tarn_plan::program::StepInput::came_after_us).
+    pub fn came_after_us(&self, reads: &[Read], clock_us: u64) -> Option<u64> {
+        let now = tokio::time::Instant::now().into_std();
+        let oldest = |read: &Read| Some(self.partitions.get(&read.partition)?.batches.front()?.1.window.age_max(now));
+        let age = reads.iter().filter_map(oldest).max().filter(|age| *age >= BEHIND_AFTER)?;
+        Some(clock_us.saturating_sub(age.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+
     /// Its partitions as of the step that has just chosen `reads`.
     pub fn unread(&mut self, reads: &[Read]) -> Vec<Unread> {
         if matches!(self.pace, tarn_plan::program::Pace::Waiting(_)) {

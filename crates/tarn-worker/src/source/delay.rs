@@ -6,7 +6,7 @@
 use super::idleness::LEASE;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-use tarn_protocol::Watermark;
+use tarn_protocol::{Backlog, Watermark};
 
 /// With time for this worker to hear of a tick that the idle partition's has reported.
 const DELAY: Duration = LEASE.saturating_add(Duration::from_millis(250));
@@ -37,7 +37,10 @@ impl WatermarkDelay {
         let last = self.held.back().map_or(self.released, |(_, last)| *last);
         match self.held.back_mut() {
             _ if (last.time_us, last.is_idle) == (watermark.time_us, watermark.is_idle) => {}
-            Some((at, last)) if *at >= now + DELAY => *last = watermark,
+            Some((at, last)) if *at >= now + DELAY => {
+                let is_behind = last.backlog.is_behind || watermark.backlog.is_behind;
+                *last = Watermark { backlog: Backlog { is_behind, ..watermark.backlog }, ..watermark };
+            }
             _ => self.held.push_back((now + DELAY + GRAIN, watermark)),
         }
     }
@@ -47,9 +50,19 @@ impl WatermarkDelay {
     }
 
     /// What later tasks are told in place of `actual`. Whatever holds them back counts at once.
+    ///
+    /// A merge goes on until the watermark of its backlog is out, or else what that releases would come after later records.
     pub fn apply(&self, actual: Watermark) -> Watermark {
         let lowest = self.held.iter().fold(self.released.lower(actual), |lowest, (_, it)| lowest.lower(*it));
-        Watermark { time_us: lowest.time_us, is_idle: lowest.is_idle, ..actual }
+        let own = actual.backlog;
+        let backlog = match self.held.iter().rfind(|(_, it)| it.backlog.is_behind).filter(|_| own != Backlog::NONE) {
+            Some(_) if own.is_under_way() => {
+                Backlog { unread_us: own.unread_us.min(Backlog::DELAYED_US), is_behind: true, ..own }
+            }
+            Some((_, behind)) => Backlog { unread_us: Backlog::DELAYED_US, ..behind.backlog },
+            None => own,
+        };
+        Watermark { time_us: lowest.time_us, is_idle: lowest.is_idle, backlog, ..actual }
     }
 }
 
@@ -70,5 +83,19 @@ mod tests {
         assert!(delay.wants_step(later));
         delay.note(Watermark::at(4999), later);
         assert!(delay.apply(Watermark::at(4999)).time_us == 4999 && !delay.wants_step(later + 2 * DELAY));
+    }
+
+    #[test]
+    fn a_source_leaves_a_merge_only_once_the_watermark_of_its_backlog_is_out() {
+        let (mut delay, start) = (WatermarkDelay::default(), Instant::now());
+        let read_all = Backlog { unread_us: Backlog::ALL_READ_US, is_behind: true, ..Backlog::default() };
+        delay.note(Watermark { backlog: read_all, ..Watermark::at(100) }, start);
+        delay.note(Watermark::at(101), start);
+        delay.note(Watermark::at(102), start + DELAY);
+        assert_eq!(delay.apply(Watermark::at(102)).backlog, Backlog { unread_us: Backlog::DELAYED_US, ..read_all });
+        let stopping = Watermark { backlog: Backlog::NONE, ..Watermark::at(102) };
+        assert_eq!(delay.apply(stopping).backlog, Backlog::NONE);
+        delay.note(Watermark::at(103), start + DELAY + GRAIN);
+        assert_eq!(delay.apply(Watermark::at(103)), Watermark::at(101));
     }
 }

@@ -357,7 +357,9 @@ impl TaskRunner {
         let watermark = self.with_backlog(watermark, &reads, clock_us, ends_merge);
         let now = Instant::now();
         self.delay.iter_mut().for_each(|delay| delay.looked_at = Some(now));
-        let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
+        // A stopping job moves no watermark.
+        let release_marks = if ends_merge { Vec::new() } else { self.stages.release_marks(watermarks) };
+        let (timing, is_news) = self.choose_timing(watermark, release_marks, as_of, &reads, clock_us).unzip();
         self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
         let has_work = has_frames
@@ -430,12 +432,15 @@ impl TaskRunner {
     fn choose_timing(
         &mut self,
         watermark: Option<Watermark>,
+        release_marks: Vec<u64>,
         as_of: Option<Tick>,
         reads: &[Read],
+        clock_us: u64,
     ) -> Option<(Timing, bool)> {
         let (event_time, told) = self.timing.as_mut()?;
         let shares = self.source.as_ref().and_then(|source| source.shares(reads, event_time.idle_after));
-        let mut now = Timing { watermark: watermark.unwrap_or(told.watermark), shares, as_of: None };
+        let mut now =
+            Timing { watermark: watermark.unwrap_or(told.watermark), shares, release_marks, ..Timing::default() };
         self.source.iter().for_each(|source| now.watermark.read_us = source.read_us());
         let before = std::mem::replace(told, now.clone());
         // No cut holds a table's read mark, by which its successor tells a row's new key from a race. So a step follows each.
@@ -444,7 +449,9 @@ impl TaskRunner {
         let is_news = now != before || owes_mark;
         let as_of = as_of.filter(|_| now.watermark.time_us != before.watermark.time_us);
         let shares = now.shares.filter(|shares| Some(shares) != before.shares.as_ref());
-        Some((Timing { shares, as_of, ..now }, is_news))
+        let timed = self.source.as_ref().filter(|_| event_time.is_timed_source);
+        let came_after_us = timed.and_then(|source| source.came_after_us(reads, clock_us));
+        Some((Timing { shares, as_of, came_after_us, ..now }, is_news))
     }
 
     /// Whether its steps have taken that long since it last said so.
@@ -543,6 +550,8 @@ impl TaskRunner {
             frames: &frames,
             shares: timing.shares.as_deref(),
             watermark: timing.watermark,
+            release_marks: &timing.release_marks,
+            came_after_us: timing.came_after_us,
             is_sampled: self.is_live && self.sampling.is_due(started),
             timers_max,
             limits: self.limits.for_step(limits),
@@ -596,7 +605,7 @@ impl TaskRunner {
         if let Some((partition, offset)) = self.output.far_future.take().filter(|_| self.far_future.is_none()) {
             let warning = format!(
                 "found that offset {offset} of partition {partition} of source \"{}\" has an event time far ahead of \
-                 the clock. Such records move no watermark, so correct their times, or allow them with \
+                 the clock when it was written. Such records move no watermark, so correct their times, or allow them with \
                  Watermarks::ahead_at_most",
                 self.stage_names()[0]
             );

@@ -1,11 +1,10 @@
 //! What a step is told of event time. Most steps are told nothing new, and log nothing.
 
-use tarn_protocol::Watermark;
 use tarn_runtime::decisions::Timing;
 
-/// The watermark of a task's last step. No cut holds it, and every replay starts at a cut, so the first step after each logs it again.
+/// The watermarks of a task's last step. No cut holds them, and every replay starts at a cut, so the first step after each logs them again.
 #[derive(Default)]
-pub(super) struct LastWatermark(Option<Watermark>);
+pub(super) struct LastWatermark(Option<Timing>);
 
 impl LastWatermark {
     pub fn must_log(&self, timing: &Timing) -> bool {
@@ -20,7 +19,8 @@ impl LastWatermark {
     /// The timing for a step that has logged this.
     pub fn for_step(&mut self, logged: Option<Timing>) -> Timing {
         let timing = logged.unwrap_or_else(|| self.unchanged());
-        self.0 = Some(timing.watermark);
+        let (watermark, release_marks) = (timing.watermark, timing.release_marks.clone());
+        self.0 = Some(Timing { watermark, release_marks, ..Timing::default() });
         timing
     }
 
@@ -29,13 +29,14 @@ impl LastWatermark {
     }
 
     fn unchanged(&self) -> Timing {
-        Timing { watermark: self.0.unwrap_or_default(), ..Timing::default() }
+        self.0.clone().unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tarn_protocol::Watermark;
 
     #[test]
     fn a_replay_from_any_cut_is_told_what_the_live_steps_were_though_few_of_them_logged_it() {

@@ -3,7 +3,6 @@
 use crate::api::context::Context;
 use crate::api::message_keys::KeyForm;
 use crate::backfill::SinkFormat;
-use crate::backfill::joins::Wait;
 use crate::encoding::{Data, encode_checked_key, encode_key, has_hash_map, needs_key_check};
 use crate::format::Encode;
 use crate::operators::Pipes;
@@ -13,6 +12,7 @@ use crate::operators::sink::Sink;
 use crate::operators::stateless::{Filter, FlatMap, Split};
 use crate::plan::flow::{Feed, Flow, meeting_place};
 use crate::plan::graph::{Graph, Label, Port, Wiring};
+use crate::plan::waits::{Wait, Waiter};
 use crate::step::fault::{Fault, Result};
 use crate::step::pipe::{Pipe, Reader};
 use either::Either;
@@ -350,7 +350,8 @@ impl<T: Data, K: 'static> Stream<T, K> {
 
     /// Says that records may wait for long in the stage which made this stream.
     pub(crate) fn after_a_wait(self, stage: &str, wait: Wait) -> Self {
-        self.graph.borrow_mut().ports.waiting.insert(self.flow.feeds()[0].port.number, (stage.to_owned(), wait));
+        let Port { number, vertex, .. } = self.flow.feeds()[0].port;
+        self.graph.borrow_mut().ports.waiters.insert(number, Waiter { stage: stage.to_owned(), vertex, wait });
         self
     }
 

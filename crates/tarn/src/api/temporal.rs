@@ -8,6 +8,7 @@ use crate::api::windowed::WithLate;
 use crate::encoding::Data;
 use crate::operators::as_of::{self, JoinAsOf};
 use crate::operators::left_join::{self, LeftJoin};
+use crate::plan::waits::Wait;
 use crate::upgrade::succession::{EXTRACTS, STATE, WAITING};
 use either::Either;
 use serde::{Deserialize, Serialize};
@@ -177,7 +178,9 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_type::<Either<T, R>>(name, WAITING);
         self.show_state(name, left_join::show::<T, R>);
         let mistake = other.lack_of_watermark().or(self.lack_of_watermark());
-        self.merge(other).add_timed_stage(name, mistake, move |pipes, _| LeftJoin::new(pipes, before_us, after_us))
+        let (labels, late) =
+            self.merge(other).add_timed_stage(name, mistake, move |pipes, _| LeftJoin::new(pipes, before_us, after_us));
+        (labels.after_a_wait(name, Wait::Match), late)
     }
 }
 

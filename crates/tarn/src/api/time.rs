@@ -56,7 +56,8 @@ impl Watermarks {
         Watermarks { idle_after: Some(quiet), ..self }
     }
 
-    /// Lets the watermark be this far ahead of the job's clock, instead of an hour.
+    /// Lets the watermark be this far ahead of the job's clock, instead of an hour. For a record of a backlog, that is
+    /// the clock as it was when the record was written.
     ///
     /// A watermark never goes back, so one record with a mistaken time would make all later ones late. Therefore a record
     /// that would take it further ahead does not move it, and the status warns. The record itself goes on like any other,

@@ -16,6 +16,7 @@ use crate::operators::sliding::{self, SlidingWindows};
 use crate::operators::windows::{self, FixedWindows};
 use crate::plan::flow::Feed;
 use crate::plan::graph::{Graph, Wiring};
+use crate::plan::waits::Wait;
 use crate::upgrade::succession::{IN_PANES, SESSIONS, STATE, WAITING, WINDOWS};
 use either::Either;
 use serde::{Deserialize, Serialize};
@@ -315,7 +316,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
             .merge(other)
             .add_timed_stage(name, None, move |pipes, _| IntervalJoin::new(pipes, micros(before), micros(after)));
         // Unlike the other stages that go by the watermark, it keeps no result waiting.
-        pairs.graph.borrow_mut().ports.after_watermark.remove(&pairs.flow.feeds()[0].port.number);
+        pairs.graph.borrow_mut().ports.waiters.remove(&pairs.flow.feeds()[0].port.number);
         (pairs, late)
     }
 
@@ -335,9 +336,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         drop(graph);
         let (results, late) = self.add_forked_stage(name, recipe);
         results.note_diversion(&late);
-        let (port, graph) = (results.flow.feeds()[0].port, results.graph.clone());
-        graph.borrow_mut().ports.after_watermark.insert(port.number, port.vertex);
-        (results.in_new_order(), late.in_new_order())
+        (results.in_new_order().after_a_wait(name, Wait::Watermark), late.in_new_order())
     }
 }
 

@@ -5,16 +5,9 @@
 
 use super::wire::{Setup, Stub, inexact_join};
 use crate::plan::graph::Graph;
+use crate::plan::waits::{Wait, Waiter};
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::VertexId;
-
-/// Why records may wait for long in a stage.
-#[derive(Clone, Copy)]
-pub(crate) enum Wait {
-    Timer,
-    Answer,
-    Turn,
-}
 
 /// A stage that takes a changelog.
 pub(crate) struct Join {
@@ -53,17 +46,19 @@ pub(super) fn vet(graph: &Graph, setup: &Setup) -> Result<BTreeMap<String, Strin
             return Err(refusal(&what, &format!("Give --time {stream}=COLUMN")));
         }
         let before = ports.up_to_barred(*records, is_table);
-        for (earlier, wait) in before.iter().filter_map(|port| ports.waiting.get(port)) {
+        for Waiter { stage: earlier, wait, .. } in before.iter().filter_map(|port| ports.waiters.get(port)) {
             let (waited, first) = (format!("records that have waited in {earlier:?}"), "Join before that stage");
             match wait {
+                Wait::Watermark | Wait::Match => {}
                 Wait::Timer => drop(at_timers.insert(earlier.clone(), refusal(&waited, first))),
                 Wait::Answer if !matches!(setup.stubs.get(earlier), None | Some(Stub::ReadsOnly)) => {}
                 Wait::Answer => return Err(refusal(&waited, &format!("{first}, give --stub {earlier}=JSON"))),
                 Wait::Turn => return Err(refusal(&waited, first)),
             }
         }
-        if before.iter().any(|port| ports.after_watermark.contains_key(port)) {
-            let holds = |port: &usize| is_table(port) || ports.after_watermark.contains_key(port);
+        let is_released = |port: &usize| ports.waiters.get(port).is_some_and(|it| it.wait.ends_only_by_watermark());
+        if before.iter().any(is_released) {
+            let holds = |port: &usize| is_table(port) || is_released(port);
             if !sources(*records, &holds).is_empty() {
                 let what = "records that have not waited for the watermark, among others that have,";
                 return Err(refusal(what, "Join before the sort or the window"));

@@ -7,6 +7,7 @@
 use super::joins::{self, Join};
 use super::wire::Moment;
 use crate::plan::graph::Graph;
+use crate::plan::waits::Waiter;
 use std::collections::{BTreeSet, VecDeque};
 use tarn_protocol::VertexId;
 
@@ -26,10 +27,10 @@ impl Changes {
     pub fn new(graph: &Graph, own: VertexId) -> Changes {
         let (ports, renumbered) = (&graph.ports, |vertex: &VertexId| graph.renumbered[vertex.0]);
         let (mut senders, mut follow_own_stage, mut is_before_join) = (BTreeSet::new(), false, false);
+        let holder = |waiter: &Waiter| waiter.wait.ends_only_by_watermark().then(|| renumbered(&waiter.vertex));
         for Join { vertex, records, changes, .. } in &ports.joins {
             let (records, changes) = (ports.up_to(*records), ports.up_to(*changes));
-            let holders =
-                BTreeSet::from_iter(records.iter().filter_map(|it| ports.after_watermark.get(it)).map(renumbered));
+            let holders = BTreeSet::from_iter(records.iter().filter_map(|it| holder(ports.waiters.get(it)?)));
             if renumbered(vertex) != own {
                 is_before_join |= holders.contains(&own);
             } else if !holders.is_empty() {
@@ -38,7 +39,7 @@ impl Changes {
                 follow_own_stage |= holders.contains(&own);
             }
         }
-        let holds = ports.after_watermark.values().any(|vertex| renumbered(vertex) == own);
+        let holds = ports.waiters.values().any(|it| holder(it) == Some(own));
         let is_before_features = holds && graph.onward_from(own).skip(1).any(|later| later.wants_order);
         Changes {
             senders,

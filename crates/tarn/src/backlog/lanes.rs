@@ -1,88 +1,55 @@
-//! The records of a backlog that one task holds back, still encoded, and the order in which it lets them go.
+//! The records that one task holds back in order to merge them, still encoded, and the order in which it lets them go.
 //!
 //! They are in flight as much as a frame is. A cut stores them, no watermark passes them, and a job does not stop, nor
 //! give a savepoint, until they have gone on. So no other code or parallelism ever sees them.
+//!
+//! However many there are, none goes on before its turn. What does not fit in memory waits in state.
 
-use super::{Moment, NEIGHBOURS, Place, median_us};
-use crate::operators::ENGINE_SLOT;
+use super::lane::{Lane, Waiting};
+use super::ways::Releasers;
+use super::{Moment, Place, is_beside_history};
+use crate::plan::graph::Wiring;
 use crate::step::Step;
-use crate::step::fault::{Fault, Result};
+use crate::step::fault::Result;
 use crate::step::lineage::Lineage;
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap};
 use tarn_protocol::{Backlog, VertexId, Watermark};
-use tarn_state::{Row, State};
+use tarn_state::State;
 
 /// The name of its part of a task's meta, which no stage can have.
 pub(crate) const META_PART: &str = "";
-/// The sources keep far fewer ahead. Beyond this, the earliest go on without waiting.
-const HELD_BYTES_MAX: usize = 128 << 20;
-const PAGE_RECORDS_MAX: usize = 1024;
+/// Once its records take one part in this many of the worker's memory, they go into state, which can put them on disk.
+const MEMORY_DIVISOR: usize = 32;
+/// However much memory there is, and the most that a step lets go beyond what it has taken in.
+const BATCH_BYTES_MAX: usize = 16 << 20;
 /// How many go on in a step that may fire no timer, and so has no measure of what it can afford.
 const UNMEASURED_RECORDS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Lanes {
-    /// One that is empty remains until a cut has cleared its pages.
-    lanes: BTreeMap<(VertexId, u32), Lane>,
-    size_bytes: usize,
+    /// None is empty.
+    lanes: BTreeMap<(VertexId, u64), Lane>,
+    pub releasers: Releasers,
+    unstored_bytes_max: usize,
     next_page: u64,
+    /// How many records the step at hand has added, and their size.
+    added: (usize, usize),
     /// Whether a step would let any go.
     has_due: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Lane {
-    #[serde(skip)]
-    records: VecDeque<Waiting>,
-    /// The rows that have its oldest records, each with how many. Later ones are in memory alone until the next cut.
-    pages: VecDeque<(u64, usize)>,
-    /// How many have gone on, counted from the start of the first page.
-    gone: usize,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Waiting {
-    pub inlet: usize,
-    pub lineage: Lineage,
-    key_bytes: usize,
-    /// Its key, and then the record.
-    bytes: Bytes,
-    moment: Moment,
-    /// The [`loaded`](Watermark::loaded) and the read mark that came before it.
-    marks: (u8, u64),
-}
-
-impl Waiting {
-    pub fn key_and_record(&self) -> (&[u8], &[u8]) {
-        self.bytes.split_at(self.key_bytes)
-    }
-
-    fn size_bytes(&self) -> usize {
-        size_of::<Waiting>() + self.bytes.len()
-    }
-}
-
-impl Lane {
-    /// When its first record is due. That is its moment, unless most of the lane is earlier. Then it seems to be from the
-    /// future, and is due with the first record that does not. Its neighbours show up a few such, and the whole lane a long run.
-    fn next_us(&self) -> Option<u64> {
-        let (first_us, count) = (self.records.front()?.moment.time_us, self.records.len());
-        let times_us = |stride| self.records.iter().step_by(stride).map(|it| it.moment.time_us).filter(|it| *it > 0);
-        let is_no_earlier = |index: usize| first_us <= self.records[index.min(count - 1)].moment.time_us;
-        if [1, NEIGHBOURS / 2, count / 2].into_iter().all(is_no_earlier) {
-            return Some(first_us);
-        }
-        let usual_us = [1, count.div_ceil(NEIGHBOURS)].into_iter().filter_map(|it| median_us(times_us(it))).min();
-        usual_us.and_then(|usual_us| times_us(1).find(|it| *it <= usual_us)).or(Some(first_us))
-    }
-}
-
 impl Lanes {
+    pub fn new(wiring: &Wiring<'_>) -> Lanes {
+        Lanes {
+            releasers: Releasers::of(wiring.graph, wiring.setting.vertex),
+            unstored_bytes_max: (wiring.setting.memory_bytes / MEMORY_DIVISOR).min(BATCH_BYTES_MAX),
+            ..Lanes::default()
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.size_bytes == 0
+        self.lanes.is_empty()
     }
 
     pub fn has_due(&self) -> bool {
@@ -91,8 +58,16 @@ impl Lanes {
 
     /// Whether a record that has come from a task of `from` must be [held](Self::hold).
     #[inline]
-    pub fn must_hold(&self, from: VertexId, place: Place) -> bool {
-        place.moment.time_us > 0 || self.lanes.get(&(from, place.lane)).is_some_and(|lane| !lane.records.is_empty())
+    pub fn must_hold(&self, step: &Step<'_>, (from, Place { lane, moment }): (VertexId, Place), key: &[u8]) -> bool {
+        let lane = self.lanes.get(&(from, lane));
+        match moment.time_us {
+            0 => lane.is_some(),
+            // Every key's records follow a broadcast, which has none.
+            time_us if moment.due_us == 0 && is_beside_history(step, time_us) => {
+                lane.is_some_and(|lane| lane.may_have(key) || lane.may_have(&[]))
+            }
+            _ => true,
+        }
     }
 
     pub fn hold(
@@ -104,15 +79,16 @@ impl Lanes {
     ) {
         // A step is told a watermark only once earlier steps have taken all the frames before it.
         let Watermark { time_us, loaded, read_us, backlog, .. } = step.input.watermark;
+        let watermark_us = moment.watermark_us.max(time_us).min(moment.due_us.wrapping_sub(1));
         // So one that is earlier is late. It waits only for its lane, and says nothing of its neighbours.
-        if moment.time_us < backlog.unread_us && backlog.unread_us < Backlog::ALL_READ_US {
-            moment.time_us = 0;
+        let is_late = moment.time_us < backlog.unread_us && backlog.unread_us < Backlog::DELAYED_US;
+        if is_late || moment.due_us == 0 && is_beside_history(step, moment.time_us) {
+            moment = Moment::default();
         }
-        moment.watermark_us = moment.watermark_us.max(time_us);
-        let bytes = [key, record].concat().into();
+        let (bytes, moment) = ([key, record].concat().into(), Moment { watermark_us, ..moment });
         let waiting = Waiting { inlet, lineage, key_bytes: key.len(), bytes, moment, marks: (loaded, read_us) };
-        self.size_bytes += waiting.size_bytes();
-        self.lanes.entry((from, lane)).or_default().records.push_back(waiting);
+        self.added = (self.added.0 + 1, self.added.1 + waiting.size_bytes());
+        self.lanes.entry((from, lane)).or_default().push(waiting);
     }
 
     /// Gives `go_on` the records that are due, earliest first, as the step's next inputs. Then it keeps the step's watermark
@@ -122,93 +98,75 @@ impl Lanes {
         step: &mut Step<'_>,
         mut go_on: impl FnMut(&mut Step<'_>, Waiting) -> Result<()>,
     ) -> Result<()> {
-        let backlog = step.input.watermark.backlog;
-        let mut lanes = Vec::from_iter(self.lanes.values_mut());
-        let next = |(index, lane): (usize, &&mut Lane)| Some(Reverse((lane.next_us()?, index)));
-        let mut heads = BinaryHeap::from_iter(lanes.iter().enumerate().filter_map(next));
-        let earliest_us = |heads: &BinaryHeap<Reverse<(u64, usize)>>| {
-            heads.peek().map_or(backlog.unread_us, |Reverse((next_us, _))| backlog.unread_us.min((*next_us).max(1)))
+        let (unread_us, marks) = (step.input.watermark.backlog.unread_us, step.input.release_marks);
+        let mut lanes =
+            Vec::from_iter(self.lanes.iter_mut().map(|((from, _), lane)| (lane, self.releasers.mark_us(marks, *from))));
+        let head = |step: &Step<'_>, index, (lane, mark_us): &(&mut Lane, u64)| {
+            let (next_us, due_us) = (lane.next_us()?, lane.first()?.moment.due_us);
+            // Until a merge has read all, a sender counts what it has yet to release as unread.
+            let is_merged = (1..Backlog::ALL_READ_US).contains(&unread_us) || due_us == 0;
+            let is_due = match is_merged && !is_beside_history(step, next_us) {
+                true => next_us <= unread_us,
+                false => due_us <= *mark_us,
+            };
+            is_due.then_some(Reverse((next_us, index)))
         };
-        step.moments.reached_us = Some(earliest_us(&heads)).filter(|it| *it < Backlog::ALL_READ_US).unwrap_or(0);
-        let mut count = 0;
-        let most = Some(step.timers_max(0)).filter(|most| *most > 0).unwrap_or(UNMEASURED_RECORDS);
-        self.has_due = false;
-        while let Some(&Reverse((next_us, index))) = heads.peek()
-            && (next_us <= backlog.unread_us || self.size_bytes > HELD_BYTES_MAX)
+        let mut heads = BinaryHeap::from_iter(lanes.iter().enumerate().filter_map(|(index, it)| head(step, index, it)));
+        let ((added_count, added_bytes), mut count, mut size_bytes) = (std::mem::take(&mut self.added), 0, 0);
+        let most = Some(step.timers_max(added_count)).filter(|most| *most > 0).unwrap_or(UNMEASURED_RECORDS);
+        while count < most
+            && size_bytes < added_bytes + BATCH_BYTES_MAX
+            && let Some(Reverse((next_us, index))) = heads.pop()
         {
-            if count == most {
-                self.has_due = true;
-                break;
-            }
-            let lane = &mut *lanes[index];
-            let waiting = lane.records.pop_front().expect("a head has a record");
-            (lane.gone, count, self.size_bytes) = (lane.gone + 1, count + 1, self.size_bytes - waiting.size_bytes());
-            heads.pop();
-            heads.extend(lane.next_us().map(|next_us| Reverse((next_us, index))));
-            step.moments.set(step.output.records as usize, Moment { time_us: next_us, watermark_us: 0 });
+            let waiting = lanes[index].0.pop(step.rows.unwatched())?;
+            (count, size_bytes) = (count + 1, size_bytes + waiting.size_bytes());
+            heads.extend(head(step, index, &lanes[index]));
+            step.moments
+                .set(step.output.records as usize, Moment { time_us: next_us, watermark_us: 0, ..waiting.moment });
             go_on(step, waiting)?;
         }
         step.count_timers(count);
-        // A source that takes no part may have missed that another was behind, and would never say how far it has come.
-        // Nor may the sources leave while it has records to let go.
-        let is_behind = backlog.is_behind || self.has_due || backlog.unread_us == 0 && !heads.is_empty();
-        let mut watermark =
-            Watermark { backlog: Backlog { unread_us: earliest_us(&heads), is_behind }, ..step.input.watermark };
-        for Waiting { moment, marks: (loaded, read_us), .. } in lanes.iter().filter_map(|lane| lane.records.front()) {
-            let before = Watermark {
-                time_us: moment.watermark_us,
-                is_idle: false,
-                loaded: *loaded,
-                read_us: *read_us,
-                ..watermark
+        self.has_due = !heads.is_empty();
+        self.lanes.retain(|_, lane| lane.first().is_some());
+        step.input.watermark = self.hold_back(step.input.watermark);
+        if self.lanes.values().map(|lane| lane.unstored_bytes).sum::<usize>() > self.unstored_bytes_max {
+            self.store(step.rows.unwatched())?;
+        }
+        Ok(())
+    }
+
+    /// What is left of `watermark` behind the records that it holds.
+    fn hold_back(&self, mut watermark: Watermark) -> Watermark {
+        let told = watermark.backlog;
+        for (lane, Waiting { moment, marks: (loaded, read_us), .. }) in
+            self.lanes.values().filter_map(|lane| Some((lane, lane.first()?)))
+        {
+            let next_us = lane.next_us().unwrap_or(0);
+            // A source that takes no part may have missed that another was behind, and would never say how far it has come.
+            // Nor may the sources leave while it has records to let go.
+            let backlog = match told.is_under_way() || next_us > 0 && moment.due_us == 0 {
+                true => Backlog { unread_us: next_us.max(1), is_behind: self.has_due || told.unread_us == 0, ..told },
+                false => told,
             };
+            let before =
+                Watermark { loaded: *loaded, read_us: *read_us, backlog, ..Watermark::at(moment.watermark_us) };
             watermark = watermark.lower(before);
         }
-        step.input.watermark = watermark;
-        Ok(())
+        watermark
+    }
+
+    fn store(&mut self, state: &mut State) -> Result<()> {
+        self.lanes.values_mut().try_for_each(|lane| lane.store(&mut self.next_page, state))
     }
 
     /// Gives its part of the meta, which is empty if it holds nothing.
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        for Lane { records, pages, gone } in self.lanes.values_mut() {
-            while let Some((page, count)) = pages.pop_front_if(|(_, count)| *count <= *gone) {
-                let row = row_of(page, state)?;
-                state.clear(row, ENGINE_SLOT);
-                *gone -= count;
-            }
-            *gone = if pages.is_empty() { 0 } else { *gone };
-            let stored = pages.iter().map(|(_, count)| count).sum::<usize>() - *gone;
-            for new in records.make_contiguous()[stored..].chunks(PAGE_RECORDS_MAX) {
-                let row = row_of(self.next_page, state)?;
-                state.set(row, ENGINE_SLOT, &postcard::to_stdvec(new)?);
-                pages.push_back((self.next_page, new.len()));
-                self.next_page += 1;
-            }
-        }
-        self.lanes.retain(|_, lane| !lane.records.is_empty());
+        self.store(state)?;
         Ok(if self.lanes.is_empty() { Vec::new() } else { postcard::to_stdvec(&(self.next_page, &self.lanes))? })
     }
 
-    pub fn restore(meta: &[u8], state: &mut State) -> Result<Lanes> {
-        let (next_page, mut lanes): (u64, BTreeMap<_, Lane>) = postcard::from_bytes(meta)?;
-        let missing = || Fault::new("some of the records that it holds from a backlog are missing");
-        for Lane { records, pages, gone } in lanes.values_mut() {
-            for (page, _) in pages {
-                let row = row_of(*page, state)?;
-                records.extend(postcard::from_bytes::<Vec<Waiting>>(state.get(row, ENGINE_SLOT).ok_or_else(missing)?)?);
-            }
-            records.drain(..records.len().min(*gone));
-        }
-        let size_bytes = lanes.values().flat_map(|lane| &lane.records).map(Waiting::size_bytes).sum();
-        Ok(Lanes { lanes, size_bytes, next_page, has_due: true })
+    pub fn restore(&mut self, meta: &[u8], state: &mut State) -> Result<()> {
+        ((self.next_page, self.lanes), self.has_due) = (postcard::from_bytes(meta)?, true);
+        self.lanes.values_mut().try_for_each(|lane| lane.load(state))
     }
 }
-
-fn row_of(page: u64, state: &mut State) -> Result<Row> {
-    let mut rows = Vec::new();
-    state.resolve(&[&[b"\xffbacklog", &page.to_be_bytes()[..]].concat()], &mut rows)?;
-    Ok(rows[0])
-}
-
-#[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_lanes: Lane, Waiting; u64 = crate::step::lineage::HAS_CAUSE);

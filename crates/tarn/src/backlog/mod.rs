@@ -5,22 +5,32 @@
 //! give each record a *moment*, and say in their [watermarks](tarn_protocol::Backlog) how far their unread input has come
 //! ([`reading`]). Each task on the way holds such records back until no earlier one is unread ([`lanes`]).
 //!
+//! What a watermark releases, as from a sort or a window, has the moment at which a prompt watermark would have done so. Any
+//! jump of the watermark would upset that order, so these records are merged always, and not only in a backlog ([`ways`]).
+//!
 //! The records of one partition or one task form a *lane*, and never pass one another. So the merge gives only orders
 //! that could have come about without it, and a wrong moment can cost nothing but the benefit. A live record has no
 //! moment, and waits for nothing but its lane.
 
+mod lane;
 pub(crate) mod lanes;
 pub(crate) mod reading;
+pub(crate) mod ways;
 
 use crate::api::stream::Stream;
+use crate::api::time::micros;
 use crate::encoding::{Data, put_number, take_number};
-use crate::plan::graph::Graph;
+use crate::plan::flow::{Feed, Flow};
+use crate::plan::graph::{Graph, Vertex};
 use crate::step::pipe::Tag;
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tarn_protocol::VertexId;
+use tarn_plan::program::BEHIND_AFTER;
+use tarn_protocol::{Backlog, BacklogCause, VertexId, Watermark};
+use ways::Ways;
 
 /// How many neighbours decide on the time at a place in a lane. Under half of them may have any time at all.
 const NEIGHBOURS: usize = 15;
@@ -28,36 +38,50 @@ const NEIGHBOURS: usize = 15;
 /// A record's time, if the record is of the type that the function takes.
 pub(crate) type AnyTimeOf = Arc<dyn Fn(&dyn Any) -> Option<u64> + Send + Sync>;
 
-/// When a record of a backlog happened.
+/// When a live job with no delays would have a record.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Moment {
     /// It is 0 for a live record.
     pub time_us: u64,
     /// A watermark that may pass while the record waits: that of its partition before it, or else 0.
     pub watermark_us: u64,
+    /// The watermark that has released it, if its sender's will get as far with no more input. Otherwise it is 0.
+    pub due_us: u64,
 }
 
 /// What a record carries in a frame on the way to `features`.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Place {
-    /// The number of its partition, or of the task that sent it.
-    pub lane: u32,
+    /// The number of its partition, or of the task that sent it. Above that are the bits of its [way](Ways).
+    pub lane: u64,
     pub moment: Moment,
 }
 
 /// Those of one step's records.
 #[derive(Default)]
-pub(crate) struct Moments {
+pub(crate) struct Moments<'a> {
     of_inputs: Vec<Moment>,
     /// The times of the records that lookups have let go, by the mentions of their keys, which rise.
     of_answered: Vec<(usize, u64)>,
-    /// For what comes of no input, such as a timer's result: how far the task's merge has come, or 0 if there is none.
-    reached_us: u64,
+    releases: Option<&'a Releases>,
+    /// The step's watermark, before any held record has lowered it.
+    told: Watermark,
     /// In a source, the partition that the step is at, and the times that it has read there.
     run: (u32, reading::Times),
 }
 
-impl Moments {
+/// What a task's watermark releases on the way to `features`.
+pub(crate) struct Releases {
+    /// The stations whose records it releases, each with their way.
+    pub stations: BTreeMap<usize, u64>,
+    pub lag_us: u64,
+}
+
+impl<'a> Moments<'a> {
+    pub fn new(told: Watermark, releases: Option<&'a Releases>) -> Moments<'a> {
+        Moments { told, releases, ..Moments::default() }
+    }
+
     pub fn set(&mut self, input: usize, moment: Moment) {
         self.of_inputs.resize(self.of_inputs.len().max(input + 1), Moment::default());
         self.of_inputs[input] = moment;
@@ -71,35 +95,91 @@ impl Moments {
         let place = self.of_answered.binary_search_by_key(&key.index(), |(index, _)| *index).ok()?;
         Some(self.of_answered[place].1)
     }
+
+    /// The moment of what the watermark releases once it has reached `due_us`.
+    fn of_release_us(&self, due_us: u64) -> Option<u64> {
+        Some(due_us.saturating_add(self.releases?.lag_us).min(Backlog::DELAYED_US))
+    }
+
+    /// How far the task's part in a merge has come, if its input has come to `backlog`, and the first record that waits in it
+    /// for the watermark is due at `due_us`.
+    pub fn unread_us(&self, backlog: Backlog, due_us: impl FnOnce() -> Option<u64>) -> u64 {
+        // What the whole backlog has not made due waits for live input, and a merge must not.
+        let is_awaited = |due_us: &u64| backlog.unread_us < Backlog::ALL_READ_US || *due_us <= self.told.time_us;
+        let awaited_us = backlog.is_under_way().then(due_us).flatten().filter(is_awaited);
+        awaited_us
+            .and_then(|it| self.of_release_us(it))
+            .map_or(backlog.unread_us, |it| backlog.unread_us.min(it.max(1)))
+    }
+}
+
+impl Moment {
+    fn at(time_us: u64) -> Moment {
+        Moment { time_us, ..Moment::default() }
+    }
+
+    /// That of one of the step's records.
+    #[inline]
+    fn of(step: &Step<'_>, tag: Tag) -> Moment {
+        let moments = &step.moments;
+        if let Some(due_us) = step.keys.time_us(tag.key).map(|time_us| time_us.saturating_add(1)) {
+            return moments.of_release_us(due_us).map(|it| Moment { due_us, ..Moment::at(it) }).unwrap_or_default();
+        }
+        if let Some(time_us) = moments.answered_us(tag.key) {
+            return Moment::at(time_us);
+        }
+        // A step first mentions the key of each record of its frames, and a stage may change a rank but keep that mention.
+        let by_key = moments.of_inputs.get(tag.key.index()).filter(|_| step.input.messages.is_empty());
+        by_key.or_else(|| moments.of_inputs.get(tag.rank.input()?)).copied().unwrap_or_default()
+    }
+
+    /// That of a record which is not to wait for its sender's watermark. Only a merge gives that an order.
+    #[inline]
+    pub fn in_backlog(step: &Step<'_>, tag: Tag) -> Moment {
+        Moment::of(step, tag).without_due(step)
+    }
+
+    #[inline]
+    fn without_due(self, step: &Step<'_>) -> Moment {
+        let is_merged = self.due_us == 0 || step.moments.told.backlog.is_under_way();
+        if is_merged { Moment { due_us: 0, ..self } } else { Moment::default() }
+    }
 }
 
 impl Place {
-    /// That of a record which leaves the task with this index.
-    pub fn of(step: &Step<'_>, tag: Tag, task: u32) -> Place {
-        let (input, Moments { of_inputs, reached_us, .. }) = (tag.rank.input(), &step.moments);
-        let lane = input.and_then(|it| step.input.messages.get(it)).map_or(task, |fetched| fetched.partition);
-        let moment = match (step.keys.time_us(tag.key), input) {
-            _ if let Some(time_us) = step.moments.answered_us(tag.key) => Moment { time_us, watermark_us: 0 },
-            (Some(time_us), _) if *reached_us > 0 => Moment { time_us, watermark_us: 0 },
-            (_, Some(input)) => of_inputs.get(input).copied().unwrap_or_default(),
-            _ => Moment { time_us: *reached_us, watermark_us: 0 },
-        };
-        Place { lane, moment }
+    /// That of a record which has come by one of `ways`, and leaves the task with this index.
+    #[inline]
+    pub fn of(step: &Step<'_>, tag: Tag, task: u32, ways: &Ways) -> Place {
+        let sender = tag.rank.input().and_then(|it| step.input.messages.get(it)).map_or(task, |it| it.partition);
+        let releaser = step.moments.releases.and_then(|it| it.stations.get(&step.keys.releaser(tag.key)?));
+        let (way, moment) = (ways.of(releaser.copied()), Moment::of(step, tag));
+        let is_passed = ways.may_be_released && moment.due_us <= step.moments.told.time_us;
+        Place {
+            lane: way << u32::BITS | u64::from(sender),
+            moment: if is_passed { moment } else { moment.without_due(step) },
+        }
     }
 
     pub fn put(self, frame: &mut Vec<u8>) {
-        put_number(self.lane.into(), frame);
+        put_number(self.lane, frame);
         put_number(self.moment.time_us, frame);
         if self.moment.time_us > 0 {
             put_number(self.moment.watermark_us, frame);
+            put_number(self.moment.due_us, frame);
         }
     }
 
     pub fn take(frame: &mut &[u8]) -> Option<Place> {
-        let (lane, time_us) = (take_number(frame)?.try_into().ok()?, take_number(frame)?);
-        let watermark_us = if time_us > 0 { take_number(frame)? } else { 0 };
-        Some(Place { lane, moment: Moment { time_us, watermark_us } })
+        let (lane, time_us) = (take_number(frame)?, take_number(frame)?);
+        let (watermark_us, due_us) = if time_us > 0 { (take_number(frame)?, take_number(frame)?) } else { (0, 0) };
+        Some(Place { lane, moment: Moment { time_us, watermark_us, due_us } })
     }
+}
+
+/// Whether a record with this moment is live, beside history that is being sent. Only history waits for history.
+fn is_beside_history(step: &Step<'_>, time_us: u64) -> bool {
+    step.moments.told.backlog.cause == BacklogCause::History
+        && time_us.abs_diff(step.input.clock_us) <= micros(BEHIND_AFTER)
 }
 
 /// Of up to [`NEIGHBOURS`] times. Between two, it is the later.
@@ -110,16 +190,21 @@ fn median_us(times_us: impl Iterator<Item = u64>) -> Option<u64> {
 }
 
 impl<T: Data, K: Data> Stream<T, K> {
-    /// Has backlogs merged on their way to the next stage, which goes by these times.
-    pub(crate) fn merge_backlogs(&self, time_us_of: impl Fn(&T) -> Option<u64> + Send + Sync + 'static) {
+    /// Has backlogs merged on their way to the next stage of the stream that this gives, which goes by these times.
+    pub(crate) fn merge_backlogs(&self, time_us_of: impl Fn(&T) -> Option<u64> + Send + Sync + 'static) -> Self {
         let graph = &mut *self.graph.borrow_mut();
-        let feed = self.flow.place(graph);
-        graph.vertices[feed.port.vertex.0].wants_order = true;
-        for port in graph.ports.up_to(feed.port.number) {
-            if let Some(vertex) = graph.ports.after_watermark.get(&port).map(|it| &mut graph.vertices[it.0]) {
-                vertex.sorts_for_features = vertex.sorts;
+        let feeds = self.flow.feeds();
+        let stream = match graph.home_of_several_ways(&feeds) {
+            // Only records that enter a task are merged.
+            Some(home) => {
+                let parallelism = graph.vertices[home.0].parallelism;
+                let next = graph.add_vertex(Vertex { parallelism, ..Vertex::default() });
+                Stream::new(&self.graph, vec![Flow::new(feeds).place_in(graph, next)])
             }
-        }
+            None => self.clone(),
+        };
+        let feed = stream.flow.place(graph);
+        graph.vertices[feed.port.vertex.0].wants_order = true;
         let time_of: AnyTimeOf = Arc::new(move |record| time_us_of(record.downcast_ref()?));
         graph.ports.ordered_inputs.insert(feed.port.number);
         for port in graph.ports.unchanged_up_to(feed.port.number) {
@@ -128,10 +213,24 @@ impl<T: Data, K: Data> Stream<T, K> {
         for source in graph.ports.sources_of(&[feed], |port| graph.ports.may_change_records(*port)) {
             graph.vertices[source.0].later_time_of.get_or_insert_with(|| time_of.clone());
         }
+        stream
     }
 }
 
 impl Graph {
+    /// The vertex in which all of `feeds` would stay, if their records have come through it by several ways.
+    fn home_of_several_ways<T>(&self, feeds: &[Feed<T>]) -> Option<VertexId> {
+        let home = feeds[0].port.vertex;
+        let ways = BTreeSet::from_iter(feeds.iter().flat_map(|feed| self.ways_to(feed.port.number).numbers()));
+        (ways.len() > 1 && feeds.iter().all(|feed| feed.route.may_stay() && feed.port.vertex == home)).then_some(home)
+    }
+
+    /// The way of what the watermark releases at `port`, if that is a stage's output and goes on to `features`.
+    pub fn way_of_releases(&self, port: usize) -> Option<u64> {
+        let is_released = self.ports.waiters.get(&port).is_some_and(|it| it.wait.may_end_by_watermark());
+        (is_released && self.ports.leads_to_ordered_input(port)).then(|| self.ways_to(port).own())?
+    }
+
     pub fn leads_to_features(&self, vertex: VertexId) -> bool {
         self.onward_from(vertex).any(|later| later.wants_order)
     }

@@ -2,7 +2,7 @@
 //!
 //! What it keeps only guides decisions, so no meta has it. A step goes by its messages, and the [`Backlog`] that it logs.
 
-use super::{AnyTimeOf, Moment, NEIGHBOURS, median_us};
+use super::{AnyTimeOf, Moment, NEIGHBOURS, is_beside_history, median_us};
 use crate::operators::pacing::{AHEAD_RECORDS_MAX, Lead};
 use crate::operators::roles::Shared;
 use crate::plan::graph::Wiring;
@@ -13,7 +13,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use tarn_plan::program::{BEHIND_AFTER, Unread};
-use tarn_protocol::{Backlog, VertexId, Watermarks};
+use tarn_protocol::{Backlog, BacklogCause, VertexId, Watermarks};
 
 const BEHIND_AFTER_US: u64 = BEHIND_AFTER.as_micros() as u64;
 /// A partition may be ahead by as many of its records as the merge takes in about this long. So the leads of busy and quiet
@@ -35,6 +35,8 @@ pub(crate) struct BacklogReader {
     /// That of the group.
     heard: Backlog,
     takes_part: bool,
+    /// It does not fall until the merge ends, since later tasks may still hold what has waited.
+    cause: BacklogCause,
     clock_us: u64,
     /// Whether the next step does.
     leaves_unread: bool,
@@ -121,6 +123,7 @@ impl BacklogReader {
             partitions: BTreeMap::new(),
             heard: Backlog::default(),
             takes_part: false,
+            cause: BacklogCause::Unknown,
             clock_us: 0,
             leaves_unread: false,
         });
@@ -156,6 +159,10 @@ impl BacklogReader {
         let fetched = &step.input.messages[index];
         let written_us = || fetched.message.timestamp_ms.map(|written_ms| written_ms.saturating_mul(1000));
         let time_us = time_us.or_else(written_us).unwrap_or(0).clamp(1, Backlog::ALL_READ_US);
+        let moment = Moment { watermark_us: before_us, ..Moment::at(time_us) };
+        if is_beside_history(step, time_us) {
+            return step.moments.set(index, moment);
+        }
         let progress = self.partitions.entry(fetched.partition).or_default();
         progress.times.push(time_us);
         // A replay must give the same moments, so only this step's records may decide that it begins a merge.
@@ -170,7 +177,7 @@ impl BacklogReader {
         progress.is_behind |= begins;
         if begins || backlog.is_under_way() {
             progress.lead.count(time_us);
-            step.moments.set(index, Moment { time_us, watermark_us: before_us });
+            step.moments.set(index, moment);
         }
     }
 
@@ -188,6 +195,10 @@ impl BacklogReader {
             let lead = progress.lead.beyond(unread_us);
             (progress.passed, total) = (progress.passed + (before - lead) as f64, total + lead);
         }
+        // A pause would make live records wait too.
+        if self.cause == BacklogCause::History {
+            return Vec::new();
+        }
         let least = FIRST_LEAD_RECORDS.min(AHEAD_RECORDS_MAX.div_ceil(self.partitions.len().max(1)));
         let is_ahead = |it: &Progress| {
             let allowed = if total < AHEAD_RECORDS_MAX { least.max(it.passed as usize) } else { 1 };
@@ -202,7 +213,8 @@ impl BacklogReader {
             return Backlog::NONE;
         }
         let decay = (-(clock_us.saturating_sub(self.clock_us) as f64) / LEAD_US).exp();
-        let mut own = Backlog { unread_us: Backlog::ALL_READ_US, is_behind: false };
+        let mut own =
+            Backlog { unread_us: Backlog::ALL_READ_US, is_behind: false, cause: self.cause.max(self.heard.cause) };
         let mut former = std::mem::take(&mut self.partitions);
         for &Unread { partition, has_waited, has_more, is_unknown } in unread {
             let mut progress = former.remove(&partition).unwrap_or_default();
@@ -210,6 +222,9 @@ impl BacklogReader {
             progress.is_behind |= has_waited || has_more && progress.times.show_backlog();
             let has_more = progress.is_being_written(has_waited, clock_us) || has_more;
             own.is_behind |= progress.is_behind;
+            if progress.is_behind {
+                own.cause = own.cause.max(if has_waited { BacklogCause::Waiting } else { BacklogCause::History });
+            }
             if is_unknown || has_more && progress.is_behind {
                 own.unread_us = own.unread_us.min(progress.times.reached_us());
             }
@@ -221,7 +236,9 @@ impl BacklogReader {
         }
         (self.clock_us, self.leaves_unread) = (clock_us, unread.iter().any(|it| it.has_more));
         self.takes_part = own.is_behind || self.heard.is_behind;
-        if self.takes_part { own } else { Backlog::default() }
+        let own = if self.takes_part { own } else { Backlog::default() };
+        self.cause = own.cause;
+        own
     }
 }
 

@@ -64,7 +64,6 @@ use crate::encoding::{Data, decode_element};
 use crate::operators::stateful::TimerKind;
 use crate::step::fault::Result;
 use crate::task::queryable::Inspection;
-use crate::upgrade::succession::{SESSIONS, WINDOWS};
 use cell::Cell;
 use filling::Caution;
 pub(crate) use filling::{Filling, Needs};
@@ -77,14 +76,13 @@ use sketches::SKETCHES;
 pub(crate) use sketches::SKETCHES_NAME;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tarn_protocol::VertexId;
 use unit_check::UnitCheck;
 pub(crate) use unseen::Unseen;
 
 impl<T: Data, K: Data> Stream<T, K> {
     /// Gives each record, at once, the [`features`](crate::features) of its key up to the record's time. The record
     /// itself is counted in them.
-    pub fn features(self, name: &str, features: Features<T>) -> Stream<Featured<T>, K> {
+    pub fn features(mut self, name: &str, features: Features<T>) -> Stream<Featured<T>, K> {
         let (schema, mut mistakes) = features.schema();
         if self.has_event_time() && !features.has_time() {
             mistakes.push("the input has event time, so choose with Features::time or Features::by_arrival".into());
@@ -93,7 +91,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         if features.goes_by_records() {
             let timed = features.clone();
             self.note_time_reader(name);
-            self.merge_backlogs(move |record| timed.time_us(record));
+            self = self.merge_backlogs(move |record| timed.time_us(record));
         }
         let mut graph = self.graph.borrow_mut();
         graph.mistakes.extend(mistakes.iter().map(|mistake| format!("in stage \"{name}\" {mistake}")));
@@ -140,20 +138,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         answered
     }
 
-    /// Whether an earlier stage may keep a record until the watermark comes, and lets the read mark pass meanwhile.
+    /// Whether an earlier stage may keep a record until the watermark comes.
     fn may_wait_for_watermark(&self) -> bool {
         let (graph, feeds) = (self.graph.borrow(), self.flow.feeds());
-        let waits = |stage: &str| {
-            let has_event_timers = graph.processes.get(stage).is_some_and(|clocks| clocks.event_time);
-            has_event_timers && !graph.succession.histories_us.contains_key(stage)
-                || graph
-                    .succession
-                    .state
-                    .get(stage)
-                    .is_some_and(|it| it.starts_with(WINDOWS) || it.starts_with(SESSIONS))
-        };
-        let leads_here = |index: &usize| feeds.iter().any(|feed| graph.reaches(VertexId(*index), feed.port.vertex));
-        (0..graph.vertices.len()).filter(leads_here).any(|index| graph.vertices[index].stages().any(waits))
+        let mut waiters = feeds.iter().flat_map(|feed| graph.ports.waiters_before(feed.port.number));
+        waiters.any(|it| it.wait.may_end_by_watermark())
     }
 
     /// Whether a timed source leads here.

@@ -101,7 +101,7 @@ impl<L: Data + Timed, R: Data + Timed> LeftJoin<L, R> {
             self.sides.of(key, side).remove_before(&mut step.rows, time_us + 1, |time_us, entry| {
                 if let (LEFT, ((UNMATCHED, lineage), left)) = (side, open(entry)?) {
                     let time_us = time_us + self.sides.reach_us[usize::from(LEFT)];
-                    let tag = Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage };
+                    let tag = Tag { rank: Rank::FIRST, key: step.keys.add_timed(key, time_us), lineage };
                     output.push(tag, LeftJoined { left: decode(left)?, right: None, time_us });
                 }
                 Ok(())

@@ -80,27 +80,33 @@ where
         Ok(record_count)
     }
 
+    /// Gives them in the order of their ends. A session that has grown ends later than its timer is due.
     fn close_sessions(&mut self, step: &mut Step<'_>, record_count: usize) -> Result<()> {
-        let (due, mut output) = (self.deadlines.advance(step, record_count)?, self.pipes.output.write());
-        let Deadlines { watermark_us, timers, .. } = &mut self.deadlines;
+        let (due, mut closed) = (self.deadlines.advance(step, record_count)?, Vec::new());
+        // Any that ends later could pass one whose timer has yet to fire.
+        let through_us = self.deadlines.overdue_us().unwrap_or(self.deadlines.watermark_us);
         let ids: Vec<_> = due.iter().map(|key| step.keys.add(key)).collect();
         self.open.begin_step(step)?;
         for (key, id) in due.iter().zip(ids) {
             self.open.update(&mut step.rows, step.keys.resolved(id), |sessions| {
-                let closed_count = sessions.partition_point(|session| session.end_us <= *watermark_us);
-                for Session { start_us, end_us, value, .. } in sessions.drain(..closed_count) {
-                    let tag =
-                        Tag { rank: Rank::FIRST, key: id, lineage: Lineage::of_window(step.station.salt, key, end_us) };
-                    output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
-                }
-                if let Some(grown) = sessions.first_mut().filter(|session| session.timer_us <= *watermark_us) {
+                let closed_count = sessions.partition_point(|session| session.end_us <= through_us);
+                closed.extend(sessions.drain(..closed_count).map(|session| (key, session)));
+                if let Some(grown) = sessions.first_mut().filter(|session| session.timer_us <= through_us) {
                     grown.timer_us = grown.end_us;
-                    timers.set(grown.end_us, key);
+                    self.deadlines.timers.set(grown.end_us, key);
                 }
                 Ok(())
             })?;
         }
-        self.open.end_step(&mut step.rows)
+        self.open.end_step(&mut step.rows)?;
+        closed.sort_by_key(|(_, session)| session.end_us);
+        let mut output = self.pipes.output.write();
+        for (key, Session { start_us, end_us, value, .. }) in closed {
+            let lineage = Lineage::of_window(step.station.salt, key, end_us);
+            let tag = Tag { rank: Rank::FIRST, key: step.keys.add_timed(key, end_us - 1), lineage };
+            output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
+        }
+        Ok(())
     }
 }
 

@@ -12,6 +12,7 @@ use super::stamps::Stamper;
 use crate::api::message_keys::KeyForm;
 use crate::backlog::lanes::Lanes;
 use crate::backlog::reading::BacklogReader;
+use crate::backlog::ways::Ways;
 use crate::backlog::{AnyTimeOf, Place};
 use crate::dead_letter::gaps::{Notice, Suspects};
 use crate::encoding::fingerprint::{self, Tolerance};
@@ -75,6 +76,7 @@ pub(crate) struct Exit<T> {
     channels: Channels,
     consumers: u32,
     own_index: u32,
+    ways: Ways,
     /// Whether each record must be seen to survive its encoding.
     is_doubtful: bool,
     key: Vec<u8>,
@@ -207,6 +209,9 @@ impl<T: Data> Exit<T> {
             },
             consumers: planned[to.0].shape.parallelism,
             own_index: wiring.setting.index,
+            ways: wiring
+                .graph
+                .ways_to(wiring.graph.ports.links_into(arrival.number).next().expect("it has an edge").from),
             is_doubtful: is_doubtful::<T>(),
             key: Vec::new(),
             stamper,
@@ -262,7 +267,7 @@ impl<T: Data> Receiver<T> for Exit<T> {
                 if let Some(((backlog, time_of), index)) = self.backlog.as_ref().zip(tag.rank.input()) {
                     backlog.borrow_mut().note_leaving(step, index, record, time_of);
                 }
-                *place = Place::of(step, *tag, self.own_index);
+                *place = Place::of(step, *tag, self.own_index, &self.ways);
             }
             let (mut tag, leaving) = (tag, &mut None);
             if self.channels.sends_lineage || self.channels.edge.is_some() {
@@ -412,7 +417,7 @@ impl Run {
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
         let (inlets, edges, runs, is_merged, stamped, shared, released) = Default::default();
-        let lanes = wiring.graph.has_lanes(wiring.setting.vertex).then(Lanes::default);
+        let lanes = wiring.graph.has_lanes(wiring.setting.vertex).then(|| Lanes::new(wiring));
         let gets_lineage = wiring.keeps_lineage();
         let mut entry = Entry { inlets, edges, runs, is_merged, gets_lineage, stamped, shared, lanes, released };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
@@ -464,7 +469,7 @@ impl Entry {
         let (from, whole) = step.input.frames[number];
         let (inlets, frame) = (self.edges.get(&from)?, &mut { whole });
         let mut holds = |step: &Step<'_>, inlet, it: &Packed<'_>| {
-            let lanes = lanes.as_mut().filter(|lanes| !it.is_notice && lanes.must_hold(from, it.place));
+            let lanes = lanes.as_mut().filter(|lanes| !it.is_notice && lanes.must_hold(step, (from, it.place), it.key));
             lanes.map(|lanes| lanes.hold(step, (from, it.place), inlet, (it.key, it.record, it.lineage))).is_some()
         };
         if let [inlet] = inlets[..] {

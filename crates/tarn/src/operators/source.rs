@@ -42,7 +42,7 @@ pub(crate) struct Source<T, F> {
     pub time_of: Option<TimeOf<T>>,
     /// How far behind that the watermark is that the record gives its partition.
     pub lag_us: u64,
-    /// How far that watermark may be ahead of the step's clock, and still count.
+    /// How far that watermark may be ahead of the record's [arrival](came_us), and still count.
     pub ahead_max_us: u64,
     pub has_made_up_times: bool,
     /// Each partition's watermark, once it is known which partitions the task has.
@@ -124,9 +124,14 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                         let place = format!("offset {offset} of partition {partition} of stream \"{stream}\"");
                         return Err(Fault::of_record(refusal(&place, event_us)));
                     }
+                    let is_ahead = |event_us: u64| {
+                        event_us.saturating_sub(self.lag_us) > came_us(step, fetched).saturating_add(self.ahead_max_us)
+                    };
+                    let is_from_future = event_us.is_some_and(is_ahead);
                     if let Some((backlog, index)) = self.backlog.as_ref().zip(tag.rank.input()) {
                         let before = self.partitions.as_ref().and_then(|partitions| partitions.get(&partition));
-                        backlog.borrow_mut().note(step, index, &record, event_us, before.map_or(0, |it| it.time_us));
+                        let moment_us = if is_from_future { Some(came_us(step, fetched)) } else { event_us };
+                        backlog.borrow_mut().note(step, index, &record, moment_us, before.map_or(0, |it| it.time_us));
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -135,7 +140,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                         }
                         if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
                             let time_us = event_us.saturating_sub(self.lag_us);
-                            if time_us <= step.input.clock_us.saturating_add(self.ahead_max_us) {
+                            if !is_from_future {
                                 watermark.time_us = watermark.time_us.max(time_us);
                                 self.pacing.count(partition, time_us);
                             } else {
@@ -295,6 +300,14 @@ impl<T, F> Source<T, F> {
         let loaded = if is_loaded { of_partitions.loaded } else { self.pacing.turn.number };
         Watermark { loaded, ..if self.time_of.is_some() { of_partitions } else { Watermark::ABSENT } }
     }
+}
+
+/// What the job's clock showed when a message came. To read it later must not make its event time more credible.
+#[inline]
+fn came_us(step: &Step<'_>, fetched: &Fetched<'_>) -> u64 {
+    let Some(after_us) = step.input.came_after_us else { return step.input.clock_us };
+    let written_us = fetched.message.timestamp_ms.map(|it| it.saturating_mul(1000)).filter(|it| !is_early(*it));
+    written_us.unwrap_or(u64::MAX).max(after_us).min(step.input.clock_us)
 }
 
 fn is_loaded(watermark: &Watermark) -> bool {

@@ -90,12 +90,9 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
             self.values.update(&mut step.rows, step.keys.resolved(id), |value| {
                 // There is none if the record that opened the window became a dead letter.
                 let Some(value) = value.take() else { return Ok(()) };
-                let tag = Tag {
-                    rank: Rank::FIRST,
-                    key: step.keys.add(key),
-                    lineage: Lineage::of_window(step.station.salt, key, end_us),
-                };
+                let lineage = Lineage::of_window(step.station.salt, key, end_us);
                 let [start_us, end_us] = self.windows.bounds(end_us);
+                let tag = Tag { rank: Rank::FIRST, key: step.keys.add_timed(key, end_us.saturating_sub(1)), lineage };
                 output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
                 Ok(())
             })?;

@@ -116,8 +116,6 @@ pub(crate) struct Vertex {
     pub reads_watermark: bool,
     /// Whether it has one that holds each record until the watermark passes it.
     pub sorts: bool,
-    /// Whether what such a stage gives goes on to `features`, whose [merge](crate::backlog) must then wait for it.
-    pub sorts_for_features: bool,
     /// Whether it has `features` that go by their records' times, for which [backlogs](crate::backlog) are merged.
     pub wants_order: bool,
     /// For a source whose records come to those unchanged, their times there.
@@ -226,7 +224,7 @@ impl Graph {
         (0..self.vertices.len()).filter(|index| self.vertices[*index].source.is_some()).map(VertexId)
     }
 
-    fn timed_sources(&self) -> impl Iterator<Item = VertexId> {
+    pub fn timed_sources(&self) -> impl Iterator<Item = VertexId> {
         self.sources().filter(|source| self.vertices[source.0].watermarks.is_some())
     }
 

@@ -8,3 +8,4 @@ pub(crate) mod loading;
 mod outline;
 mod ports;
 mod renaming;
+pub(crate) mod waits;

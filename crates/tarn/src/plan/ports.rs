@@ -1,11 +1,12 @@
 //! Which ports feed which. A stage that needs to know what happens to its records upstream finds that out here.
 
-use crate::backfill::joins::{Join, Wait};
+use crate::backfill::joins::Join;
 use crate::dead_letter::gaps::{AnyKeyOf, any_key_of};
 use crate::encoding::Data;
 use crate::operators::shuffle::Route;
 use crate::plan::flow::Feed;
 use crate::plan::graph::Port;
+use crate::plan::waits::Waiter;
 use crate::step::lineage::Ways;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::VertexId;
@@ -24,16 +25,14 @@ pub(crate) struct Ports {
     pub mark_readers: BTreeSet<usize>,
     /// Those that a `process` writes. It may give nothing for the records of some sources.
     pub processed: BTreeSet<usize>,
-    /// Those that a stage writes in which a record may wait for minutes, each with that stage.
-    pub waiting: BTreeMap<usize, (String, Wait)>,
+    /// Those that a stage writes in which a record may wait for minutes.
+    pub waiters: BTreeMap<usize, Waiter>,
     /// Those that get the records of earlier ports as they are: after a shuffle, a union or a filter.
     pub unchanged: BTreeSet<usize>,
     /// Those whose records reach `features` as they are, each with the function that those have for the time.
     pub times_of: BTreeMap<usize, crate::backlog::AnyTimeOf>,
     /// Those that `features` read which go by the records' times.
     pub ordered_inputs: BTreeSet<usize>,
-    /// Those that a stage writes which holds each record until the watermark has passed it.
-    pub after_watermark: BTreeMap<usize, VertexId>,
     pub joins: Vec<Join>,
     pub ways: Ways,
     /// See [`Program::table_sources`](tarn_plan::program::Program::table_sources).

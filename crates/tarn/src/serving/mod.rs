@@ -223,9 +223,7 @@ impl Graph {
     /// Call it before any endpoint has its last stage. Only the first call counts.
     fn settle_endpoint(&mut self, index: usize) {
         let Serving { served, settled, vertex, feeds, .. } = &self.endpoints[index];
-        let may_wait = feeds
-            .iter()
-            .any(|feed| self.ports.up_to(feed.port.number).iter().any(|it| self.ports.waiting.contains_key(it)));
+        let may_wait = feeds.iter().any(|feed| self.ports.waiters_before(feed.port.number).next().is_some());
         // Stages that have no key keep no state, so requests that never leave those may be spread by their ids.
         let order = if self.onward_from(*vertex).count() > 1 { served.order.clone() } else { Order::None };
         self.endpoints[index].served.order = settled.0.get_or_init(|| (order, may_wait)).0.clone();

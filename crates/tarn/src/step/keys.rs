@@ -63,6 +63,10 @@ pub(crate) struct Keys {
     round_start: usize,
     /// By mention, as far as any has one: an event time that its records are no earlier than.
     times_us: Vec<u64>,
+    /// The stations that have made those mentions, each with its first.
+    releasers: Vec<(usize, usize)>,
+    /// The station whose turn it is to run.
+    pub station: usize,
 }
 
 impl Keys {
@@ -70,6 +74,7 @@ impl Keys {
         self.bytes.clear();
         self.spans.clear();
         self.times_us.clear();
+        self.releasers.clear();
         self.end_rounds();
     }
 
@@ -104,12 +109,22 @@ impl Keys {
     pub fn add_timed(&mut self, key: &[u8], time_us: u64) -> KeyId {
         self.times_us.resize(self.spans.len(), 0);
         self.times_us.push(time_us);
+        if self.releasers.last().is_none_or(|(station, _)| *station != self.station) {
+            self.releasers.push((self.station, self.spans.len()));
+        }
         self.add(key)
     }
 
     /// The event time that it was [mentioned with](Self::add_timed), if any.
     pub fn time_us(&self, key: KeyId) -> Option<u64> {
         self.times_us.get(key.index()).copied().filter(|time_us| *time_us > 0)
+    }
+
+    /// The station that mentioned it with that time.
+    #[inline]
+    pub fn releaser(&self, key: KeyId) -> Option<usize> {
+        self.time_us(key)?;
+        Some(self.releasers[self.releasers.partition_point(|(_, first)| *first <= key.index()) - 1].0)
     }
 
     /// Whether any mention has an event time.

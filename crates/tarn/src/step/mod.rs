@@ -59,7 +59,7 @@ pub(crate) struct Step<'a> {
     pub made_up_lineage: Option<Lineage>,
     pub notices: Notices,
     pub stamps: Stamps,
-    pub moments: crate::backlog::Moments,
+    pub moments: crate::backlog::Moments<'a>,
     pub unranked: Unranked,
 }
 

@@ -25,6 +25,7 @@ pub(crate) use slots::Slots;
 use crate::api::message_keys::MessageKeys;
 use crate::backfill::boundary::Boundary;
 use crate::backlog::lanes::{self, Lanes};
+use crate::backlog::{Moments, Releases};
 use crate::format::Schemas;
 use crate::interpreter::{Interpreter, Occasion, within};
 use crate::models::in_use::InUse;
@@ -91,8 +92,8 @@ pub(crate) struct Task {
     event_time: Option<EventTime>,
     /// That of its output, if a later vertex waits for it.
     watermark: Option<Watermark>,
-    /// Whether it has a stage that holds each record until the watermark passes it.
-    sorts_for_features: bool,
+    /// If it has any. A backfill has an order of its own.
+    releases: Option<Releases>,
     /// How many records it has taken in since the job was reshaped.
     records: u64,
     /// If they come with keys.
@@ -153,9 +154,12 @@ impl Task {
         let vertex = &wiring.graph.vertices[wiring.setting.vertex.0];
         let stages = wiring.setting.plan.vertices[wiring.setting.vertex.0].stages.clone();
         let (mut members, mut circuit, mut source, mut lookups) = (Vec::new(), Circuit::default(), None, Vec::new());
+        let mut releasing = BTreeMap::new();
         let mut add = |label: Label, Roles { operator, inflow, reading, asking }, wiring: &mut Wiring<'_>| {
             let (watermark, highest_us, witness) = Default::default();
             let member = Member { label, operator, inflow, watermark, highest_us, witness };
+            let way = wiring.destinations.iter().find_map(|port| wiring.graph.way_of_releases(*port));
+            releasing.extend(way.map(|way| (members.len(), way)));
             circuit.add(&member, wiring);
             source = reading.or(source.take());
             lookups.extend(asking.map(|lookup| (members.len(), lookup)));
@@ -207,7 +211,8 @@ impl Task {
                 merges_backlogs: graph.leads_to_features(wiring.setting.vertex),
             }),
             watermark: is_awaited.then(Watermark::default),
-            sorts_for_features: vertex.sorts_for_features,
+            releases: (!releasing.is_empty() && graph.backfill.setup.get().is_none())
+                .then(|| Releases { stations: releasing, lag_us: graph.lag_us(wiring.setting.vertex) }),
             records: 0,
             key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
             key_types: RefCell::default(),
@@ -335,7 +340,7 @@ impl Stages for Task {
             made_up_lineage,
             notices: Default::default(),
             stamps: Default::default(),
-            moments: Default::default(),
+            moments: Moments::new(watermark, self.releases.as_ref()),
             unranked: Default::default(),
         };
         let key_types = self.key_types.get_mut();
@@ -362,22 +367,19 @@ impl Stages for Task {
             key_types.watching_maps(|| self.circuit.run(&mut self.members, &mut step))
         });
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
-        let Watermark { backlog, time_us: told_us, .. } = step.input.watermark;
+        let next_due_us = |index: &usize| self.members[*index].operator.borrow().next_event_timer_us();
+        let backlog = step.input.watermark.backlog;
+        let releasing = self.releases.iter().flat_map(|it| it.stations.keys());
+        let unread_us = step.moments.unread_us(backlog, || releasing.filter_map(next_due_us).min());
         self.records += output.records;
         self.watermark =
             self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
-        // A sort gives its records later than it takes them. But those that the whole backlog has not made due wait for live
-        // input, and a merge must not.
-        let has_due = || self.operators().any(|it| it.next_event_timer_us().is_some_and(|due_us| due_us <= told_us));
-        let is_sorting = self.sorts_for_features
-            && backlog.is_under_way()
-            && (backlog.unread_us < Backlog::ALL_READ_US || has_due());
         let asking_us = self.lookups().filter_map(|lookup| lookup.backlog_us()).min();
         if let Some(watermark) = &mut self.watermark {
-            let sorted_us = if is_sorting { watermark.time_us.max(1) } else { u64::MAX };
             watermark.backlog = Backlog {
-                unread_us: backlog.unread_us.min(sorted_us).min(asking_us.unwrap_or(u64::MAX)),
+                unread_us: unread_us.min(asking_us.unwrap_or(u64::MAX)),
                 is_behind: backlog.is_behind || asking_us.is_some(),
+                ..backlog
             };
         }
         for (member, station) in self.members.iter_mut().zip(stations).filter(|(member, _)| member.is_stage()) {
@@ -400,7 +402,7 @@ impl Restoring for Task {
         };
         self.key_types.replace(key_types);
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
-            *lanes = blame(self.first_stage(), || Lanes::restore(&meta, state))?;
+            blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }
         let succession = &self.succession;
         for (stage, mut operator) in Member::stages(&mut self.members) {

@@ -158,6 +158,7 @@ impl Circuit {
             let watermarks = inputs.iter().map(|pipe| pipe.watermark().get());
             step.watermark = watermarks.reduce(Watermark::lower).unwrap_or(step.input.watermark);
             step.enter(station);
+            step.keys.station = index;
             let member = &mut members[index];
             member.inflow.iter_mut().try_for_each(|inflow| inflow.drain(step))?;
             step.rows.end_undo();

@@ -38,6 +38,10 @@ impl Timekeeping for Task {
         self.idle_lags.restrain(heard, all)
     }
 
+    fn release_marks(&self, all: &Watermarks) -> Vec<u64> {
+        self.lanes().map(|lanes| lanes.releasers.marks(all)).unwrap_or_default()
+    }
+
     fn pace(&mut self, all: &Watermarks) -> Pace {
         self.next_timer_us.take();
         self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()

@@ -14,6 +14,9 @@ pub(super) struct Inbox {
     pub share: Option<Share>,
     #[serde(with = "tarn_protocol::with_backlog")]
     pub watermark: Watermark,
+    pub release_marks: Vec<u64>,
+    /// When the first of its messages was sent.
+    pub sent_us: u64,
     /// Whether its timers wait for a table.
     pub awaits_loading: bool,
 }

@@ -48,6 +48,7 @@ pub struct TestRun {
     /// For each task, the watermark that it has reported since the last even step.
     reported: Vec<Watermark>,
     input_has_ended: bool,
+    is_stopping: bool,
     has_faults: bool,
     outputs: BTreeMap<String, Vec<RawMessage>>,
     clock_us: u64,
@@ -101,6 +102,7 @@ impl TestRun {
             watermarks: Watermarks::default(),
             reported: Vec::new(),
             input_has_ended: false,
+            is_stopping: false,
             has_faults: false,
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
@@ -167,7 +169,11 @@ impl TestRun {
                 let task = first_task + partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
                 let Partition { next_offset: offset, .. } = self.partitions[task as usize];
                 self.partitions[task as usize] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
-                self.inboxes[task as usize].messages.push((offset, bytes.clone()));
+                let inbox = &mut self.inboxes[task as usize];
+                if inbox.messages.is_empty() {
+                    inbox.sent_us = self.clock_us;
+                }
+                inbox.messages.push((offset, bytes.clone()));
             }
             first_task += vertex.shape.parallelism;
         }
@@ -298,6 +304,8 @@ impl TestRun {
             watermarks.before(&self.topology, id).map(|it| self.tasks[id.index()].stages().restrain(it, watermarks));
         let news = if let Pace::Waiting(news) = pace { news } else { heard };
         inbox.watermark = news.unwrap_or_default();
+        inbox.release_marks =
+            if self.is_stopping { Vec::new() } else { self.tasks[id.index()].stages().release_marks(watermarks) };
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
             inbox.watermark.backlog = tarn_protocol::Backlog::NONE;

@@ -2,6 +2,7 @@
 
 use super::inputs::Inbox;
 use crate::Error;
+use crate::api::time::micros;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
 use tarn_plan::program::{
-    Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting, Unread,
+    BEHIND_AFTER, Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting, Unread,
 };
 use tarn_protocol::{Backlog, TaskId, Watermark, Watermarks};
 use tarn_state::{Pool, State};
@@ -52,7 +53,7 @@ struct Primary {
     output: StepOutput,
     busy: Duration,
     /// What its last live step was told of event time.
-    told: (Option<Share>, Watermark),
+    told: (Option<Share>, Watermark, Vec<u64>),
 }
 
 /// A task's cuts, and its steps after each.
@@ -163,14 +164,15 @@ impl Replicated {
         if self.awaits_schema {
             return Ok(None);
         }
-        let ((share, watermark), awaits_loading) = (self.primary.told, inbox.awaits_loading);
+        let (told, awaits_loading) = (self.primary.told.clone(), inbox.awaits_loading);
         let mut inbox = if stages.has_room() {
-            std::mem::take(inbox)
+            std::mem::replace(inbox, Inbox { sent_us: inbox.sent_us, ..Inbox::default() })
         } else {
-            Inbox { share, watermark, awaits_loading, ..Inbox::default() }
+            let (share, watermark, release_marks) = told.clone();
+            Inbox { share, watermark, release_marks, awaits_loading, ..Inbox::default() }
         };
-        self.primary.told = (inbox.share, inbox.watermark);
-        let has_news = stages.event_time().is_some() && self.primary.told != (share, watermark);
+        self.primary.told = (inbox.share, inbox.watermark, inbox.release_marks.clone());
+        let has_news = stages.event_time().is_some() && self.primary.told != told;
         inbox.share.take_if(|_| !has_news);
         let answers = stages.take_answers();
         self.is_waiting_again &= stages.awaits_answers() && answers.is_empty();
@@ -349,6 +351,8 @@ impl Primary {
             frames: &frames,
             shares: inbox.share.as_ref().map(std::slice::from_ref),
             watermark: inbox.watermark,
+            release_marks: &inbox.release_marks,
+            came_after_us: Some(inbox.sent_us).filter(|sent_us| sent_us + micros(BEHIND_AFTER) <= clock_us),
             is_sampled,
             timers_max: inbox.awaits_loading.then_some(0),
             ..StepInput::default()

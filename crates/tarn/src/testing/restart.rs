@@ -10,6 +10,7 @@ impl TestRun {
         job.graph.borrow_mut().is_scrutinized = self.has_faults;
         let program = job.build()?;
         let heirs = program.heirs(&self.plan)?;
+        self.is_stopping = true;
         self.step_until(|run| {
             let is_waiting = run.tasks.iter().any(|task| task.stages().awaits_answers() || task.stages().is_merging());
             !is_waiting && !run.inboxes.iter().any(|inbox| inbox.has_records())

@@ -181,12 +181,9 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
         while let Some(window) = first_open.filter(|window| *window <= last_due) {
             let (value, end_us) =
                 (self.block.close(window, layout.last, self.merge.as_deref())?, layout.end_us(block_us, window));
-            let tag = Tag {
-                rank: Rank::FIRST,
-                key: step.keys.add(key),
-                lineage: Lineage::of_window(step.station.salt, key, end_us),
-            };
+            let lineage = Lineage::of_window(step.station.salt, key, end_us);
             let [start_us, end_us] = layout.windows.bounds(end_us);
+            let tag = Tag { rank: Rank::FIRST, key: step.keys.add_timed(key, end_us.saturating_sub(1)), lineage };
             let key = decode_key::<K>(key)?;
             match value {
                 Ok(value) => output.push(tag, Window { key, start_us, end_us, value }),
