@@ -37,7 +37,7 @@ The ordinary open begins first. The stand-in begins only if the coordinator has 
 | Follows only a fresh bookmark, and no other stand-in | Otherwise a chain of them could outlast the transactional id that fences them all |
 | Follows no bookmark from before an election | Only the ordinary open looks for bookmarks that have been lost |
 | Writes no dead letters | Those take numbers that are no message's of the stream |
-| Is never the sink that settles ticks for rule 14 | An answer of "repeat" vouches for the messages, but the stored header may have the other writer's lower frontier |
+| Settles no tick for rule 14, and is never the first sink of its vertex. Its predecessor settles only by bookmarks | An answer of "repeat" vouches for the messages, but the stored header may have the other writer's lower frontier |
 
 A writer that looks for its unanswered batch used to know it by its first number. It now compares the last too. That was found by reading, and would have lost messages.
 

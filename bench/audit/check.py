@@ -78,7 +78,9 @@ def lookups(branches, calls):
     """An answer is one that the oracle gave to that call. A committed record has one call id, which is its own."""
     given, ids, committed = set(calls), defaultdict(set), {branch["link"]["sum"] for branch in branches}
     for branch in branches:
-        if branch["call"] and (branch["link"]["sum"], branch["call"], branch["answer"]) not in given:
+        if branch["call"] and branch["answer"] == 409:
+            yield f"lookups: {branch['call']} ended with a 409, which came of an earlier attempt"
+        elif branch["call"] and (branch["link"]["sum"], branch["call"], branch["answer"]) not in given:
             yield f"lookups: nobody gave the answer {branch['answer']}"
     for request, call, _ in calls:
         if request in committed:
@@ -89,9 +91,18 @@ def lookups(branches, calls):
 
 
 def writes(branches, calls):
-    """A call that may write is made only for a record that stands."""
-    committed = {json.loads(branch)["link"]["sum"] for branch in branches}
-    return [f"writes: the service was called for {request}, which no output has" for request in {it[0] for it in calls} - committed]
+    """A call that may write is made only for a record that stands. A key's answered writes first arrive in their order."""
+    branches, arrivals, last = [json.loads(branch) for branch in branches], {}, defaultdict(int)
+    for place, (request, _, _) in enumerate(calls):
+        arrivals.setdefault(request, place)
+    for request in arrivals.keys() - {branch["link"]["sum"] for branch in branches}:
+        yield f"writes: the service was called for {request}, which no output has"
+    for branch in branches:
+        lane, request = branch["knot"]["lane"], branch["link"]["sum"]
+        if branch["call"] and request in arrivals:
+            if arrivals[request] < last[lane]:
+                yield f"order: the service got {request} before an earlier write of {lane}"
+            last[lane] = arrivals[request]
 
 
 def judge(acknowledged, junk, calls, output):

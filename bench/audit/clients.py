@@ -129,18 +129,25 @@ class Kafka:
 
 
 class Oracle(socketserver.ThreadingTCPServer):
-    """Answers with a fresh random word, unless it hangs up, breaks off or answers late."""
+    """Answers with a fresh random word, unless it hangs up, breaks off or answers late.
+
+    For a while after a call's first attempt it is at work, and answers any other with 409. That is within Loom's timeout.
+    """
 
     daemon_threads, allow_reuse_address, request_queue_size = True, True, 1024
 
     def __init__(self, address, port):
         super().__init__((address, port), None)
-        self.calls = []
+        self.calls, self.busy_until = [], {}
         background(self.serve_forever)
 
     def finish_request(self, socket, _address):
         try:
             asked, call = socket.makefile().readline().split()
+            if time.monotonic() < self.busy_until.get(call, 0):
+                socket.sendall(struct.pack("<Q", 409))
+                return
+            self.busy_until.setdefault(call, time.monotonic() + random.choice([0, 0.02, 0.15]))
             answer = random.getrandbits(64)
             self.calls.append((int(asked), call, answer))
             time.sleep(random.choice([0] * 17 + [0.02, 0.19, 0.4]))

@@ -90,10 +90,12 @@ def test_a_true_conflict_of_a_call_that_a_crash_cut_off_is_tried_again_and_then_
     tmp_path: Path, code: str, seen: list[str]
 ) -> None:
     """It cannot be told from the service's word that it is still working on the first attempt."""
-    with launch(tmp_path, code.replace("timeout=600", "timeout=600, attempts_max=4")) as job:
+    with launch(tmp_path, code) as job:
         job.await_protection()
         job.send("in", 100)
         wait_for(lambda: seen)
-        crash(job)
+        job.tarn("cancel")
+    # Those waits use up no attempt, so only a whole timeout ends them.
+    with launch(tmp_path, code.replace("timeout=600", "timeout=10, attempts_max=1")) as job:
         assert job.values("out", 1) == [409]
         assert len(seen) >= 1 + 4

@@ -108,7 +108,10 @@ def loom(arguments):
         reader, writer = await asyncio.open_connection(*arguments.oracle.split(":"))
         try:
             writer.write(f"{request} {call}\n".encode())
-            return struct.unpack("<Q", await reader.readexactly(8))[0], call
+            (word,) = struct.unpack("<Q", await reader.readexactly(8))
+            if word == 409:
+                raise ConnectionError("the oracle is at work on an earlier attempt")
+            return word, call
         finally:
             writer.close()
 

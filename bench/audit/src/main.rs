@@ -63,6 +63,10 @@ impl Service for Oracle {
     fn only_reads(&self, _: &Self::Request) -> bool {
         self.only_reads
     }
+
+    fn may_mean_busy(&self, (word, _): &Self::Answer) -> bool {
+        *word == 409
+    }
 }
 
 fn spin((thread, stamp): (Thread, u64), chain: &mut Chain, cx: &mut TimerContext<String>) -> Option<Link> {

@@ -63,7 +63,7 @@ pub struct Opener<'a> {
     /// fence this writer, and cannot be fenced by it.
     pub numbered: &'a Notify,
     /// Whether the writer may share its predecessor's number for a while. That one may then still store the beginning of what
-    /// both would write, under a frontier of its own, so neither can [settle](Writer::commit_and_settle) a tick.
+    /// both would write, under a frontier of its own, so a message of neither [settles](Writer::commit_and_settle) a tick.
     pub may_stand_in: bool,
 }
 
@@ -165,6 +165,11 @@ pub trait Writer: Send {
 
     /// Whether it was opened so long ago that it must be renewed, or opened again, before it commits.
     fn has_expired(&self) -> bool {
+        false
+    }
+
+    /// Whether it [shares its predecessor's number](Opener::may_stand_in), and so must not be asked to settle a tick.
+    fn is_stand_in(&self) -> bool {
         false
     }
 

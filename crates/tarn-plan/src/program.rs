@@ -3,11 +3,13 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+mod call_terms;
 mod figures;
 pub mod picks;
 mod stages;
 mod terms;
 
+pub use call_terms::{CallTerms, Lease};
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
@@ -328,6 +330,8 @@ pub struct TaskSetting {
     pub plan: Arc<Plan>,
     /// Tells this job from an earlier one of the same name. No failure changes it, nor does a move by savepoint.
     pub instance: u64,
+    /// What its calls that may write go by.
+    pub calls: CallTerms,
     /// The task's vertex.
     pub vertex: VertexId,
     /// Its index among that vertex's tasks.

@@ -221,6 +221,11 @@ impl Config {
         self.silence / 10
     }
 
+    /// For how long a worker may start attempts at writes after the frontier has moved (rule 14).
+    pub fn lease(&self) -> Duration {
+        self.silence
+    }
+
     /// How often every worker is sent a tick directly, when ticks go by way of a tree.
     pub(crate) fn broadcast_interval(&self) -> Duration {
         self.silence / 5

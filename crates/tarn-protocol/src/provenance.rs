@@ -19,6 +19,15 @@ pub struct Provenance {
     pub call_salt: Option<u64>,
     /// What it must leave alone, if it began as a shadow.
     pub shadow: Option<Shadow>,
+    /// The only lookups that may write, if it began as a shadow in a release that asked for those.
+    #[serde(default)]
+    pub writers: Option<BTreeSet<String>>,
+    /// Whether its named calls go by that salt too, as up to stored format 28, and not by the job's name.
+    #[serde(default)]
+    pub salts_names: bool,
+    /// Whether its last import was of a job with another name. The calls that waited in that savepoint were that job's.
+    #[serde(default)]
+    pub is_from_other_job: bool,
 }
 
 /// What belongs to the jobs that a shadow descends from, each with the name of its job.

@@ -5,6 +5,12 @@
 //! frames. That frontier is then *settled*: the ledger had every step up to it before the commit, and the commit came before
 //! any rollback's fence. The leader passes both ticks on, and none of this needs the control store.
 //!
+//! It does not matter for safety which sink commits the frontier. So the others do it too, once the first has been slow to.
+//!
+//! A settled call may wait long in a queue, and nothing fences a service. So each attempt needs a *lease*, which a worker renews
+//! whenever the frontier moves. A tick alone would not do, since a leader that is cut off with a worker goes on ticking. The
+//! frontier needs every primary and standby of this epoch.
+//!
 //! Under local finality a sink may store a tick of its own that is beyond the frontier. That settles nothing, even once the
 //! frontier has passed it: other tasks' steps may have reached the ledger only after a rollback had read it.
 

@@ -75,7 +75,7 @@ impl Topology {
         (VertexId(vertex), task.0 - self.starts[vertex])
     }
 
-    /// Whether this task's sink, if it has one, commits the frontier for the sake of calls that write (rule 14).
+    /// Whether this task's sink, if it has one, commits the frontier as soon as calls that write wait for that (rule 14).
     pub fn settles(&self, task: TaskId) -> bool {
         self.locate(task).1 == 0
     }

@@ -15,6 +15,8 @@ const LINKS_PER_CALL: u32 = 3;
 pub(crate) struct Calls {
     new: Vec<Trail>,
     held: VecDeque<(Tick, Trail)>,
+    /// Those that wait only for the lease, or for a slow service.
+    released: VecDeque<Trail>,
 }
 
 impl Calls {
@@ -29,12 +31,16 @@ impl Calls {
         has_new
     }
 
-    pub fn release(&mut self, settled: Tick) -> Vec<Trail> {
+    pub fn release(&mut self, settled: Tick) {
         let count = self.held.partition_point(|(tick, _)| *tick <= settled);
-        self.held.drain(..count).map(|(_, trail)| trail).collect()
+        self.released.extend(self.held.drain(..count).map(|(_, trail)| trail));
+    }
+
+    pub fn take_released(&mut self, most: usize) -> impl Iterator<Item = Trail> {
+        self.released.drain(..most.min(self.released.len()))
     }
 
     pub fn are_waiting(&self) -> bool {
-        !self.held.is_empty()
+        !self.held.is_empty() || !self.released.is_empty()
     }
 }

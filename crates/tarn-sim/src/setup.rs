@@ -57,6 +57,8 @@ pub struct Setup {
     pub event_time: bool,
     /// Whether it makes calls that write.
     pub makes_calls: bool,
+    /// Whether each task gets through only one of those in a heartbeat.
+    pub is_service_slow: bool,
     /// Whether workers can tell that packets are lost, which they cannot behind a proxy. If so, a seed draws such faults too.
     pub sees_losses: bool,
     /// How often, in a thousand, a sink that opens finds its transaction coordinator slow, and tries to stand in for its
@@ -152,6 +154,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             makes_calls: false,
+            is_service_slow: false,
             sees_losses: true,
             stand_in_permille: 0,
             roles_apart: true,
@@ -193,6 +196,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             makes_calls: false,
+            is_service_slow: false,
             sees_losses: false,
             stand_in_permille: 0,
             roles_apart: false,

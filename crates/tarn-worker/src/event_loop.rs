@@ -256,6 +256,7 @@ impl EventLoop {
             kafka.set_fetch_times(next, period);
         }
         driver.scheduler.begin_round(heard_until, worker);
+        process.lease.renew(process.clock.instant(worker.lease_end()));
         driver.is_polling = true;
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         driver.is_polling = false;

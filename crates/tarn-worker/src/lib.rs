@@ -71,6 +71,7 @@ pub(crate) struct Process {
     fetch_interval: Mutex<Duration>,
     /// When it last heard of a takeover, of any task.
     taken_over_at: Mutex<std::time::Instant>,
+    lease: Arc<tarn_plan::program::Lease>,
     output_limits: sink::limits::LatestLimits,
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<tarn_runtime::net::Ban>>,
@@ -166,6 +167,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         health: Mutex::default(),
         fetch_interval: Mutex::new(job.settings.flush_interval),
         taken_over_at: Mutex::new(std::time::Instant::now()),
+        lease: tarn_plan::program::Lease::new(job.config().lease()).into(),
         output_limits: Default::default(),
         ban: Mutex::default(),
         death_notes: DeathNotes::find(&job.settings.dir),

@@ -176,6 +176,10 @@ impl<A: Data + Send> Service for Http<A> {
         self.is_read_only || request.body.is_none()
     }
 
+    fn never_writes(&self) -> bool {
+        self.is_read_only
+    }
+
     fn may_mean_busy(&self, answer: &Self::Answer) -> bool {
         answer.as_ref().is_err_and(|refusal| refusal.status == StatusCode::CONFLICT)
     }

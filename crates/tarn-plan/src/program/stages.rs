@@ -118,7 +118,7 @@ pub trait Asking {
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
 
-    /// Whether some lookup has more calls to make than it may have under way.
+    /// Whether some lookup has more calls to make than it may have under way, in all or for one key.
     fn has_queued_calls(&self) -> bool;
 
     /// Whether any record waits for the answer to a lookup.

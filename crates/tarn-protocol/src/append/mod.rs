@@ -76,6 +76,9 @@ pub struct Appender<P, W, M> {
     /// Whether it is a *stand-in*, which writes in its predecessor's epoch and has put no marker in any partition. A batch of
     /// the predecessor's may then land above a floor until its own next one has, so no floor is raised and no partition dropped.
     pub is_stand_in: bool,
+    /// Whether a stand-in may follow it. The store may then take that one's batch for its own, under another frontier. So
+    /// only its bookmarks settle ticks, since no stand-in's can pass for one of those.
+    pub may_be_stood_in_for: bool,
     /// The last bookmark that was sent, and whether the store has yet to acknowledge it.
     bookmark: Bookmark<P, W>,
     is_bookmarking: bool,
@@ -112,6 +115,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
             is_closing: false,
             has_expired: false,
             is_stand_in: false,
+            may_be_stood_in_for: false,
             recorded: found.count,
             recorded_wire: None,
             bookmark: found,
@@ -165,6 +169,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
     /// Has the order that has begun [settle](crate::worker::Commit::settles) a tick.
     pub fn settle(&mut self, tick: Tick) {
         assert!(tick <= self.frontier, "the store is given every tick that it settles");
+        assert!(tick == Tick::ZERO || !self.is_stand_in, "a stand-in settles nothing");
         self.settling = self.settling.max(tick);
     }
 
@@ -201,7 +206,8 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         (self.given, self.is_closing) = (count, closes);
         let busy = self.lanes_with(Lane::is_busy);
         let has_prompt = busy.iter().any(|id| !self.slow.contains(id));
-        self.settles_by_bookmark = !has_prompt && self.settling > self.settled.max(self.bookmark_settles);
+        let settles_by_batch = has_prompt && !self.may_be_stood_in_for;
+        self.settles_by_bookmark = !settles_by_batch && self.settling > self.settled.max(self.bookmark_settles);
         self.awaited = busy.iter().copied().filter(|id| !has_prompt || !self.slow.contains(id)).collect();
         let unlisted = Vec::from_iter(busy.iter().copied().filter(|id| !self.is_using(*id)));
         if !unlisted.is_empty() {
@@ -298,7 +304,8 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
 
     /// Sends the lane's next batch, or the one in flight again if that has been waiting for a wire.
     fn send(&mut self, partition: P) {
-        let (wire, settling, must_list) = (self.wire, self.settling, self.keeps(Safeguard::ListFirst));
+        let settling = if self.may_be_stood_in_for { Tick::ZERO } else { self.settling };
+        let (wire, must_list) = (self.wire, self.keeps(Safeguard::ListFirst));
         let has_wire = !self.is_rewiring && (self.recorded_wire == Some(wire) || !self.keeps(Safeguard::NameWireFirst));
         let lane = self.lane(partition);
         if has_wire && lane.wire.is_none() && lane.is_busy() && (lane.status == Status::Listed || !must_list) {

@@ -18,6 +18,9 @@ pub trait Committing {
     /// Ends in [`Event::Committed`](super::Event::Committed) or [`Event::CommitFailed`](super::Event::CommitFailed).
     fn commit(&mut self, primary: Role, commit: Commit);
 
+    /// Whether a sink's writer is a [stand-in](crate::append::Appender::is_stand_in), which can settle nothing.
+    fn is_stand_in(&mut self, primary: Role) -> bool;
+
     /// Whether a sink's writer has failed while it had nothing to commit. A [flush](Committing::flush_sink) would then fail.
     fn has_writer_failed(&mut self, primary: Role) -> bool;
 

@@ -29,8 +29,8 @@ use crate::message::{Beat, Body, DiskWait, Message, Order, ProgressReport, Repor
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, Halt, Lag, Record, Role, Safeguard, Stamp, Tick, Time, Topology, TraceEvent, Watermarks,
-    WorkerId,
+    Config, CoordinatorId, Halt, Lag, Record, Role, Safeguard, Settling, Stamp, Tick, Time, Topology, TraceEvent,
+    Watermarks, WorkerId,
 };
 use departure::Departure;
 use gate::Gate;
@@ -55,6 +55,7 @@ pub struct Worker {
     ledger: LedgerWriter,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
+    lease_end: Time,
     /// When its links to other workers were last reset.
     severed_at: BTreeMap<WorkerId, Time>,
     troubles: Troubles,
@@ -103,6 +104,7 @@ impl Worker {
             background: Policy::default(),
             ledger: LedgerWriter::default(),
             led_at: None,
+            lease_end: Time::ZERO,
             severed_at: BTreeMap::new(),
             troubles: Troubles::default(),
             swept_at: Time::ZERO,
@@ -126,6 +128,11 @@ impl Worker {
     /// Steps at or below this tick are final.
     pub fn frontier(&self) -> Tick {
         self.shared.frontier
+    }
+
+    /// Rule 14: no attempt at a call that may write starts from this time on.
+    pub fn lease_end(&self) -> Time {
+        self.lease_end
     }
 
     /// What the clock that dates inputs reads.
@@ -444,10 +451,19 @@ impl Worker {
     }
 
     fn standing(&self) -> ProgressReport {
-        let Shared { record, heard, .. } = &self.shared;
+        let Shared { record, heard, settling, .. } = &self.shared;
+        // The sink that has settled that, and the leader that it told, may both be gone.
+        let settling = Settling { awaited: Tick::ZERO, ..*settling };
         let (cut_held, uploaded, rested) = (Tick::MAX, self.post.uploads.finished(record), Tick::MAX);
-        let mut standing =
-            ProgressReport { tick: *heard, cut_held, uploaded, rested, lag: self.lag, ..ProgressReport::default() };
+        let mut standing = ProgressReport {
+            tick: *heard,
+            cut_held,
+            uploaded,
+            rested,
+            lag: self.lag,
+            settling,
+            ..ProgressReport::default()
+        };
         for role_state in self.roles.0.values() {
             match role_state {
                 RoleState::Primary(primary) => primary.lower(&mut standing, &self.shared),
@@ -459,7 +475,7 @@ impl Worker {
     }
 
     fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
-        let Shared { record, heard, frontier, watermarks, as_of, clock, lag, settling, .. } = &mut self.shared;
+        let Shared { config, record, heard, frontier, watermarks, as_of, clock, lag, settling, .. } = &mut self.shared;
         // Rule 1. A later epoch's assignment is on its way, since the leader sees this worker's epoch in its reports.
         if (beat.tick.epoch, beat.leader) != (record.assignment.epoch, record.assignment.leader) {
             return;
@@ -475,7 +491,11 @@ impl Worker {
             self.ledger.tick_ends = beat.ends;
             self.background.on_tick(now, beat.tick, beat.lag);
         }
-        *frontier = beat.frontier.max(*frontier);
+        if beat.frontier > *frontier {
+            let age = beat.sent.age_at(clock.read(now)).unwrap_or_default();
+            (*frontier, self.lease_end) =
+                (beat.frontier, self.lease_end.max((now + config.lease()).saturating_sub(age)));
+        }
         let record = Record { version: beat.version, assignment: record.assignment.clone(), progress: beat.progress };
         self.adopt(now, driver, record);
     }

@@ -5,7 +5,7 @@
 
 use crate::job::{Job, plan_of};
 use crate::refusal::Refusal;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tarn_plan::program::Plan;
 use tarn_plan::savepoint::Origin;
 use tarn_protocol::{Record, Shadow};
@@ -41,6 +41,21 @@ pub(super) fn after_import(job: &Job, record: &Record, origin: Option<&Origin>) 
         });
     }
     Ok(Some(shadow))
+}
+
+/// The only lookups that may write in a job that is a shadow [after an import](after_import), unless all may.
+///
+/// Consent is given to one job. So it lasts through that job's later imports and moves, and no shadow of it has any.
+pub(super) fn writers_after_import(job: &Job, record: &Record, origin: Option<&Origin>) -> Option<BTreeSet<String>> {
+    let mut writers = match origin.filter(|origin| origin.plan.name == job.plan.name) {
+        _ if record.progress.started || record.assignment.provenance.shadow.is_some() => {
+            record.assignment.provenance.writers.clone()?
+        }
+        Some(origin) => origin.provenance.writers.clone()?,
+        None => BTreeSet::new(),
+    };
+    writers.extend(job.settings.start.writers.iter().cloned());
+    Some(writers)
 }
 
 fn used_by(plan: &Plan) -> Shadow {

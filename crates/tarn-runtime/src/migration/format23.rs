@@ -6,7 +6,7 @@ use tarn_protocol::{Cause, Claim, CoordinatorId, Epoch, Grid, Halt, JobPhase, Me
 
 /// The first half of the control record.
 #[derive(Deserialize)]
-pub(super) struct Assignment {
+pub(super) struct Assignment<P = Placement> {
     epoch: Epoch,
     leader: CoordinatorId,
     former_leaders: Vec<Claim>,
@@ -21,7 +21,7 @@ pub(super) struct Assignment {
     members: Vec<Member>,
     leaving: Vec<WorkerId>,
     grid: Grid,
-    tasks: Vec<Placement>,
+    tasks: Vec<P>,
     former_uploaders: Vec<(Tick, WorkerId)>,
     rollback: Epoch,
     takeovers: u64,
@@ -29,8 +29,8 @@ pub(super) struct Assignment {
     rollbacks: u64,
 }
 
-impl From<Assignment> for tarn_protocol::Assignment {
-    fn from(old: Assignment) -> Self {
+impl<P: Into<tarn_protocol::Placement>> From<Assignment<P>> for tarn_protocol::Assignment {
+    fn from(old: Assignment<P>) -> Self {
         Self {
             epoch: old.epoch,
             leader: old.leader,
@@ -46,7 +46,7 @@ impl From<Assignment> for tarn_protocol::Assignment {
             members: old.members,
             leaving: old.leaving,
             grid: old.grid,
-            tasks: old.tasks.into_iter().map(Placement::into).collect(),
+            tasks: old.tasks.into_iter().map(P::into).collect(),
             former_uploaders: old.former_uploaders,
             rollback: old.rollback,
             takeovers: old.takeovers,

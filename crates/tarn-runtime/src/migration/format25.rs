@@ -1,18 +1,19 @@
 //! Stored formats 24 and 25, where they differ from format 26. Nothing here may change.
 
+use super::format26::Placement;
 use super::{format23, format24};
 use serde::Deserialize;
 use tarn_protocol::{Epoch, Version};
 
 /// The first half of format 25's control record.
 #[derive(Deserialize)]
-pub(super) struct Assignment {
-    earlier: format24::Assignment,
+pub(super) struct Assignment<P = Placement> {
+    earlier: format24::Assignment<P>,
     predecessor: (Epoch, Option<Version>),
 }
 
-impl From<Assignment> for tarn_protocol::Assignment {
-    fn from(Assignment { earlier, predecessor }: Assignment) -> Self {
+impl<P: Into<tarn_protocol::Placement>> From<Assignment<P>> for tarn_protocol::Assignment {
+    fn from(Assignment { earlier, predecessor }: Assignment<P>) -> Self {
         Self { predecessor, ..earlier.into() }
     }
 }

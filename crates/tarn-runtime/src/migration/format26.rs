@@ -6,13 +6,13 @@ use tarn_protocol::{Epoch, Move, WorkerId};
 
 /// The first half of format 26's control record.
 #[derive(Deserialize)]
-pub(super) struct Assignment {
-    earlier: format25::Assignment,
+pub(super) struct Assignment<P = Placement> {
+    earlier: format25::Assignment<P>,
     is_resumed: bool,
 }
 
-impl From<Assignment> for tarn_protocol::Assignment {
-    fn from(Assignment { earlier, is_resumed }: Assignment) -> Self {
+impl<P: Into<tarn_protocol::Placement>> From<Assignment<P>> for tarn_protocol::Assignment {
+    fn from(Assignment { earlier, is_resumed }: Assignment<P>) -> Self {
         Self { is_resumed, ..earlier.into() }
     }
 }

@@ -23,6 +23,7 @@ mod format23;
 mod format24;
 mod format25;
 mod format26;
+mod format28;
 pub(crate) mod halts;
 mod tables;
 
@@ -53,6 +54,7 @@ pub(crate) fn preview(stored: &Stored) -> Result<Record> {
     plan.entry(MARK).or_insert(packed.format.into());
     assignment.job = Value::from(plan).to_string();
     assignment.first_format.get_or_insert(packed.format);
+    assignment.provenance.salts_names |= packed.format < import::NAMES_GO_BY_JOB_SINCE;
     Ok(Record { version: stored.version, assignment: assignment.into(), progress })
 }
 
@@ -69,6 +71,7 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         24 => wire::decode::<format24::Assignment>(packed.assignment)?.into(),
         25 => wire::decode::<format25::Assignment>(packed.assignment)?.into(),
         26 => wire::decode::<format26::Assignment>(packed.assignment)?.into(),
+        27 | 28 => wire::decode::<format28::Assignment>(packed.assignment)?.into(),
         _ => wire::decode(packed.assignment)?,
     };
     let progress = match packed.format {

@@ -41,6 +41,17 @@ fn formats_that_are_too_old_or_too_new_are_refused() {
     assert!(refusal(wire::STORED_FORMAT + 1).contains("cannot go back"));
 }
 
+#[test]
+fn a_job_of_format_28_keeps_the_keys_of_its_named_writes_and_a_shadow_its_writes() {
+    let (imports, shadow) = (vec![7u64], Some(tarn_protocol::Shadow::default()));
+    let assignment = wire::encode(&([0u8; 5], "{}", [0u8; 20], (imports, Some(9u64), shadow), [0u8; 3], true));
+    let assignment = [b"tarn", &wire::encode(&28u32)[..], &assignment].concat().into();
+    let record = preview(&Stored { version: 1, assignment, progress: wire::encode(&Progress::default()) }).unwrap();
+    let provenance = &record.assignment.provenance;
+    assert_eq!((provenance.call_salt, provenance.salts_names, &provenance.writers), (Some(9), true, &None));
+    assert!(provenance.shadow.is_some() && record.assignment.is_resumed);
+}
+
 fn present(progress: &Progress) -> Stored {
     let assignment = stored_record::encode_assignment(&Assignment::default());
     Stored { version: 1, assignment, progress: wire::encode(progress) }

@@ -49,6 +49,11 @@ pub struct Start {
     #[arg(id = "start_stream", long = "stream", value_name = "OLD=NEW", value_parser = pair, value_delimiter = '\n')]
     pub streams: Vec<(String, String)>,
 
+    /// Let a shadow make this lookup's calls that may write, which the original makes too; repeat the flag for each
+    #[arg(id = "start_allow_writes", long = "allow-writes", value_name = "LOOKUP", value_delimiter = '\n')]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    pub writers: Vec<String>,
+
     /// The `tarn` command, which a coordinator runs in order to read a savepoint
     #[arg(id = "start_command", long = "tarn-command", value_name = "PATH", default_value = "tarn")]
     #[arg(value_parser = super::path_parser())]
@@ -68,8 +73,8 @@ pub enum StartAt {
 
 impl Start {
     /// The flags that a job's own arguments may have too. In that job's binary, Tarn's then have `tarn-` in front.
-    pub const YIELDING_FLAGS: [&str; 8] =
-        ["downgrade", "from", "import", "start-at", "go-back", "allow-gap", "job-name", "stream"];
+    pub const YIELDING_FLAGS: [&str; 9] =
+        ["downgrade", "from", "import", "start-at", "go-back", "allow-gap", "job-name", "stream", "allow-writes"];
 
     /// Whether the job is to start with any state.
     pub fn has_state(&self) -> bool {

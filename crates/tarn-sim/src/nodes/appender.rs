@@ -53,6 +53,7 @@ impl Appender {
         let given = bookmark.count;
         let mut machine = append::Appender::new(world.now, policy, bookmark, wire, writer.is_multiple_of(5));
         machine.is_stand_in = inherited.is_some();
+        machine.may_be_stood_in_for = !world.setup.topology.settles(sink.task);
         Appender {
             me,
             sink,

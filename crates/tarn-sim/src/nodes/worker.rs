@@ -193,6 +193,11 @@ impl WorkerNode {
         let last = (idle.or(under_way).unwrap_or_default(), WRITE_TIME);
         machine.on_disk_wait(DiskWait::new(is_congested, Some(last), under_way, driver.world.setup.config.silence));
         let busy = machine.poll(now, &mut driver);
+        if now < machine.lease_end() {
+            let most = if driver.world.setup.is_service_slow { usize::from(self.heartbeat_is_due) } else { usize::MAX };
+            let calls = driver.replicas.values_mut().filter_map(|replica| replica.calls());
+            calls.flat_map(|calls| calls.take_released(most)).for_each(|trail| driver.world.make_call(me, &trail));
+        }
         driver.check_thin_replicas(self.member.id);
         if let Some(costs) = driver.world.setup.processor {
             self.processor.end_round(now, costs, machine, driver.records);

@@ -110,7 +110,8 @@ impl World {
         kept.into_iter().for_each(|transaction| self.publish(transaction));
     }
 
-    pub fn make_call(&mut self, trail: &Trail) {
+    pub fn make_call(&mut self, caller: super::Node, trail: &Trail) {
+        self.traffic.callers.insert(caller);
         self.traffic.calls += 1;
         if !self.output.forgives_calls
             && let Err(detail) = self.output.audit.see(&self.setup.topology, trail)

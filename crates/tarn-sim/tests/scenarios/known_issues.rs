@@ -87,3 +87,21 @@ fn a_job_with_tiny_limits_works_off_its_backlog_by_the_deadline() {
     let failure = tarn_sim::Trial { local: true, ..Default::default() }.run(2_100_150_788).failure;
     assert!(failure.is_none(), "{failure:?}");
 }
+
+/// core-509. A rollback replays only through a tick that a sink has stored, and only the frontier vouches for every step
+/// below such a tick. So a write waits for the frontier, and that for every worker.
+#[test]
+#[should_panic(expected = "writes waited")]
+fn under_local_finality_a_write_waits_only_for_the_workers_that_its_record_passes_through() {
+    let mut setup = Setup { makes_calls: true, ..graph(&[(&[], false), (&[0], true), (&[], false), (&[2], true)]) };
+    (setup.config.finality, setup.config.silence) = (tarn_protocol::Finality::Local, Duration::from_secs(5));
+    setup.config.adapts_silence = false;
+    let mut sim = Sim::protected(setup);
+    sim.pause(sim.primary(TaskId(2)));
+    sim.run_for_millis(300);
+    let committed = sim.committed();
+    sim.take_traffic();
+    sim.run_for_millis(700);
+    assert!(sim.committed() > committed, "the other branch goes on");
+    assert!(sim.take_traffic().calls > 0, "writes waited for a worker of another branch");
+}

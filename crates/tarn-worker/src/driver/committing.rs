@@ -23,6 +23,10 @@ impl Committing for WorkerDriver {
         self.sink(primary).call(Call::Commit(commit));
     }
 
+    fn is_stand_in(&mut self, primary: Role) -> bool {
+        self.sink(primary).is_stand_in()
+    }
+
     fn has_writer_failed(&mut self, primary: Role) -> bool {
         self.sink(primary).has_failed()
     }

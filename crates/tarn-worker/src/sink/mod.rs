@@ -36,6 +36,7 @@ pub(crate) struct Sink {
     is_preparing: Arc<AtomicBool>,
     /// See [`Writer::prepares`].
     prepares: Arc<AtomicBool>,
+    is_stand_in: Arc<AtomicBool>,
     has_failed: Arc<AtomicBool>,
     recorded: Recorded,
     _errand: BackgroundTask,
@@ -48,7 +49,7 @@ impl Sink {
     pub fn start(process: &Arc<Process>, instance: Instance, role: Role) -> Sink {
         let ((calls, mut receiver), is_preparing) = (mpsc::channel(1), Arc::<AtomicBool>::default());
         let (has_failed, recorded) = (Arc::<AtomicBool>::default(), Recorded::default());
-        let prepares = Arc::<AtomicBool>::default();
+        let (prepares, is_stand_in) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
         let mut caller = Caller {
             process: process.clone(),
             instance,
@@ -59,6 +60,7 @@ impl Sink {
             backoff: Backoff::new("commit"),
             is_preparing: is_preparing.clone(),
             prepares: prepares.clone(),
+            is_stand_in: is_stand_in.clone(),
             has_failed: has_failed.clone(),
             recorded: recorded.clone(),
         };
@@ -81,6 +83,7 @@ impl Sink {
             has_prepared: false,
             is_preparing,
             prepares,
+            is_stand_in,
             has_failed,
             recorded,
             _errand: BackgroundTask::start(&process.stores, work),
@@ -94,6 +97,11 @@ impl Sink {
             self.call(Call::Prepare);
         }
         !self.is_preparing.load(Ordering::Acquire)
+    }
+
+    /// See [`Writer::is_stand_in`].
+    pub fn is_stand_in(&self) -> bool {
+        self.is_stand_in.load(Ordering::Acquire)
     }
 
     /// Whether the writer has failed between calls.
@@ -123,6 +131,7 @@ struct Caller {
     warning: Option<Arc<str>>,
     backoff: Backoff,
     prepares: Arc<AtomicBool>,
+    is_stand_in: Arc<AtomicBool>,
     is_preparing: Arc<AtomicBool>,
     has_failed: Arc<AtomicBool>,
     recorded: Recorded,
@@ -244,6 +253,7 @@ impl Caller {
                     self.owner_read = Some(owner_read?);
                     self.check_inherited(position).await?;
                     self.prepares.store(writer.prepares(), Ordering::Release);
+                    self.is_stand_in.store(writer.is_stand_in(), Ordering::Release);
                     *self.recorded.lock() = writer.recorded();
                     let found = self.writer.insert(writer).partial().unwrap_or(position.count..position.count);
                     return Ok(Event::SinkOpened(self.role, found, position.frontier));

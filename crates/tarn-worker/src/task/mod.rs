@@ -753,6 +753,7 @@ pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role
     TaskSetting {
         plan,
         instance: instance.call_salt,
+        calls: tarn_plan::program::CallTerms { lease: Some(process.lease.clone()), ..instance.calls.clone() },
         vertex,
         index,
         memory_bytes: process.pool.budget_bytes(),

@@ -23,8 +23,14 @@ pub trait Service: Send + Sync + 'static {
     fn call(&self, request: &Self::Request, id: CallId) -> impl Future<Output = Result<Self::Answer, Error>> + Send;
 
     /// Whether a call with this request changes nothing. Such a call is made at once. Any other waits until no failure can
-    /// change it, and after a stage with state it [needs a name](crate::Stream::lookup_with_id).
+    /// change it and its key's earlier calls have ended, and after a stage with state it [needs a name](crate::Stream::lookup_with_id).
     fn only_reads(&self, request: &Self::Request) -> bool;
+
+    /// Whether every call [only reads](Self::only_reads), if that is known without a request.
+    #[doc(hidden)]
+    fn never_writes(&self) -> bool {
+        false
+    }
 
     /// What a binding for another language knows of its service before any request.
     #[doc(hidden)]
@@ -33,7 +39,7 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Whether this answer may mean only that an earlier attempt with the same id is still being worked on. Where there may
-    /// have been one, the call is tried again while its timeout allows, and this answer counts only if it stays the same.
+    /// have been one, the call is tried again, and this answer counts only if it still comes a whole timeout after that attempt.
     fn may_mean_busy(&self, _answer: &Self::Answer) -> bool {
         false
     }
@@ -123,7 +129,8 @@ impl<S: Service> Lookup<S> {
 
     /// How long a call may take, from its first attempt. The default is 10 s.
     ///
-    /// A call that is made again after a takeover, a rollback or a restart gets the whole of it again.
+    /// A call that is made again after a takeover, a rollback or a restart gets the whole of it again. So does one
+    /// that has had to [wait out an earlier attempt](Service::may_mean_busy).
     pub fn timeout(mut self, timeout: Duration) -> Self {
         self.limits.timeout = timeout;
         self
@@ -142,7 +149,7 @@ impl<S: Service> Lookup<S> {
         self
     }
 
-    /// How many times a call may be tried. The count starts again at a takeover. By default only the timeout ends it.
+    /// How many of a call's attempts may fail. The count starts again at a takeover. By default only the timeout ends it.
     pub fn attempts_max(mut self, attempts: u32) -> Self {
         self.limits.attempts_max = attempts;
         self

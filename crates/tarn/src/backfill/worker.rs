@@ -127,6 +127,7 @@ impl<'a> Worker<'a> {
             let setting = TaskSetting {
                 plan: plan.clone(),
                 instance: setup.instance,
+                calls: Default::default(),
                 vertex,
                 index,
                 memory_bytes: setup.memory_bytes as usize,

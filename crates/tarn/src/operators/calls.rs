@@ -127,14 +127,17 @@ impl<F: Future, E: FnMut(u64, Option<F::Output>)> Calls<F, E> {
     }
 
     /// Wakes the calls whose time has run out. Each is polled once more, since its answer may have come meanwhile.
-    pub fn poll_timer(&mut self, context: &mut Context<'_>) {
+    /// `extended` gives the later deadline of a call that has been given one.
+    pub fn poll_timer(&mut self, context: &mut Context<'_>, extended: impl Fn(u64) -> Option<Instant>) {
         while let Some(timer) = self.timer.as_mut().as_pin_mut()
             && pin!(unconstrained(timer)).poll(context).is_ready()
         {
             let now = Instant::now();
             for seat in &mut self.seats {
                 let Some(deadline) = seat.deadline.take_if(|deadline| *deadline <= now) else { continue };
-                if let Some(reprieve) = seat.reprieve.take_if(|_| now >= deadline + STANDSTILL_MIN) {
+                if let Some(later) = extended(seat.number).filter(|later| *later > deadline) {
+                    seat.deadline = Some(later);
+                } else if let Some(reprieve) = seat.reprieve.take_if(|_| now >= deadline + STANDSTILL_MIN) {
                     seat.deadline = Some(now + reprieve);
                 } else {
                     seat.is_overdue = true;
@@ -189,7 +192,7 @@ mod tests {
         std::thread::sleep(REPRIEVE_MAX + STANDSTILL_MIN);
         let ended = std::future::poll_fn(|context| {
             calls.poll_woken(context);
-            calls.poll_timer(context);
+            calls.poll_timer(context, |_| None);
             ending.get().map_or(Poll::Pending, Poll::Ready)
         });
         assert_eq!(ended.await, Some(()));

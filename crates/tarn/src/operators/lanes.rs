@@ -15,6 +15,9 @@ use tarn_state::prefetch_value;
 
 /// Empty lanes keep room for this many records.
 const SPARE_PLACES_MAX: usize = 1024;
+/// Bits in a waiting call's clock reading, of which it has one. A call that stored format 28 has left has neither.
+pub(super) const READS: u64 = 1 << 62;
+pub(super) const WRITES: u64 = 1 << 61;
 const LISTED: &str = "a call is listed until it is settled";
 
 pub(super) struct Lanes<T, A> {
@@ -77,6 +80,18 @@ pub(super) struct InBacklog {
 impl<A> Progress<A> {
     /// The clock reading and the fingerprint, while its call is unanswered.
     pub fn asked(&self) -> Option<(u64, u64)> {
+        self.marked().map(|(since_us, request)| (since_us & !(READS | WRITES), request))
+    }
+
+    /// Whether its unanswered call may write, if that is known.
+    pub fn may_write(&self) -> Option<bool> {
+        self.marked()
+            .map(|(since_us, _)| since_us & (READS | WRITES))
+            .filter(|bits| *bits != 0)
+            .map(|bits| bits == WRITES)
+    }
+
+    fn marked(&self) -> Option<(u64, u64)> {
         match self {
             Progress::Asking(since_us, request) | Progress::AskingByName(since_us, request, _) => {
                 Some((*since_us, *request))
@@ -86,7 +101,7 @@ impl<A> Progress<A> {
         }
     }
 
-    fn backlog_us(&self) -> Option<u64> {
+    pub fn backlog_us(&self) -> Option<u64> {
         if let Progress::InBacklog(it) = self { Some(it.time_us) } else { None }
     }
 }
@@ -127,6 +142,17 @@ impl<T, A> Lanes<T, A> {
         ahead.into_iter().for_each(|ahead| self.places[ahead].behind = Some(place));
         self.places.insert(Place { key, ahead, behind: None, waiting, size_bytes });
         self.size_bytes += size_bytes;
+    }
+
+    /// The key of an unanswered call, and whether that call may write, if that is known.
+    pub fn find(&self, call: u64) -> Option<(KeyBytes, Option<bool>)> {
+        let Place { key, waiting, .. } = &self.places[*self.unanswered.get(&call)?];
+        Some((key.clone(), waiting.progress.may_write()))
+    }
+
+    /// Whether an unanswered call is the first such of its key.
+    pub fn is_first(&self, call: u64) -> bool {
+        self.unanswered.get(&call).is_some_and(|place| self.places[*place].ahead.is_none())
     }
 
     /// The records whose calls are unanswered, earliest first, each with its key and the clock of the step that asked.

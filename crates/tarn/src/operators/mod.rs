@@ -34,7 +34,7 @@ pub(crate) mod table;
 pub(crate) mod time_unit;
 mod timeline;
 pub(crate) mod timers;
-mod unsettled;
+mod turns;
 mod values;
 mod versions;
 pub(crate) mod windows;

@@ -6,7 +6,8 @@ use tarn_runtime::Command;
 use tarn_runtime::settings::Start;
 
 impl Job {
-    /// Applies the settings `job-name`, `stream` and `downgrade`, and checks `start-at`. Call it once the job has been described.
+    /// Applies the settings `job-name`, `stream` and `downgrade`, and checks `start-at` and `allow-writes`.
+    /// Call it once the job has been described.
     #[doc(hidden)]
     pub fn follow(&self, command: &Command) {
         self.close_endpoints();
@@ -14,6 +15,11 @@ impl Job {
         let graph = &mut *self.graph.borrow_mut();
         graph.rename(&start);
         graph.rename_sources(&start);
+        for name in start.writers.iter().filter(|name| !graph.backfill.lookups.contains_key(*name)) {
+            graph
+                .mistakes
+                .push(format!("--allow-writes names \"{name}\", which is none of its lookups, so check the spelling"));
+        }
         graph.succession.may_downgrade = start.downgrade;
     }
 }

@@ -39,6 +39,7 @@ impl Bench {
         let setting = TaskSetting {
             plan,
             instance: 0,
+            calls: Default::default(),
             vertex: VertexId(vertex),
             index: 0,
             memory_bytes: usize::MAX,

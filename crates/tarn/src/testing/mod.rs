@@ -80,6 +80,7 @@ impl TestRun {
             let setting = TaskSetting {
                 plan,
                 instance: 0,
+                calls: Default::default(),
                 vertex,
                 index,
                 memory_bytes: usize::MAX,

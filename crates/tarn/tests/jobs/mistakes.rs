@@ -79,6 +79,7 @@ fn a_frame_that_is_cut_short_is_an_error_and_no_panic() -> Outcome {
     let setting = TaskSetting {
         plan,
         instance: 0,
+        calls: Default::default(),
         vertex: VertexId(1),
         index: 0,
         memory_bytes: usize::MAX,

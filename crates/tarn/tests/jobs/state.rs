@@ -155,6 +155,7 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
         let setting = TaskSetting {
             plan,
             instance: 0,
+            calls: Default::default(),
             vertex: VertexId(0),
             index: 0,
             memory_bytes: usize::MAX,

@@ -93,6 +93,7 @@ impl Kafka {
             task,
             generation: self.pins.generation,
             producer: identity,
+            may_stand_in,
             lease,
             wires,
             wire,

@@ -122,7 +122,7 @@ impl Pump {
             has_unplaced_batch: false,
             to,
         };
-        pump.appender.is_stand_in = inherited.is_some();
+        (pump.appender.is_stand_in, pump.appender.may_be_stood_in_for) = (inherited.is_some(), pump.to.may_stand_in);
         let sequences = inherited.unwrap_or_default();
         pump.bookmark_sequence = sequences.bookmarks;
         for (partition, topic_id, receipt) in receipts.iter() {

@@ -39,6 +39,8 @@ pub(super) struct Destination {
     pub generation: Epoch,
     /// Its producer id and epoch.
     pub producer: (i64, i16),
+    /// Whether this sink's writers may be [stand-ins](super::stand_in).
+    pub may_stand_in: bool,
     pub lease: Lease,
     pub wires: Wires,
     /// The wire for its next batches.
@@ -166,6 +168,10 @@ impl Writer for AppendWriter {
 
     async fn await_failure(&mut self) {
         let _ = self.reports.wait_for(Result::is_err).await;
+    }
+
+    fn is_stand_in(&self) -> bool {
+        self.producer.is_none()
     }
 
     fn has_expired(&self) -> bool {

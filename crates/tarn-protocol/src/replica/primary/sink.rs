@@ -33,10 +33,12 @@ pub(super) struct Sink {
     pub stored_tick: Tick,
     /// The highest tick that the store may have.
     highest_tick: Tick,
-    /// Whether it commits the frontier for the sake of calls, and the last that it has (rule 14). One sink would do, but each
-    /// vertex has its own, so that no output waits for another's store.
+    /// Whether it commits the frontier as soon as calls wait, and the last that it has (rule 14). One such sink would do, but
+    /// each vertex has its own, so that no output waits for another's store.
     pub settles: bool,
     pub settled: Tick,
+    /// In any other sink: a tick that calls wait for and a commit could settle, and when that will be left to this one.
+    overdue: Option<(Tick, Time)>,
     has_committed: bool,
     /// Whether the driver was still preparing for a commit when it was last asked. No event tells of the end of that.
     pub is_preparing: bool,
@@ -92,6 +94,7 @@ impl Sink {
             highest_tick: Tick::ZERO,
             settles: cx.shared.topology.settles(role.task),
             settled: Tick::ZERO,
+            overdue: None,
             has_committed: false,
             is_preparing: false,
         }
@@ -235,9 +238,17 @@ impl Sink {
     }
 
     /// Whether calls wait, and a commit of the frontier would bring them nearer to being made.
-    fn must_settle(&self, cx: &Cx) -> bool {
+    fn must_settle(&mut self, cx: &mut Cx) -> bool {
         let Settling { awaited, settled } = cx.shared.settling;
-        self.settles && settled.max(self.settled) < awaited.min(cx.shared.frontier)
+        let (settled, wanted) = (settled.max(self.settled), awaited.min(cx.shared.frontier));
+        self.overdue.take_if(|(tick, _)| settled >= wanted.min(*tick));
+        if self.settles || settled >= wanted {
+            return settled < wanted;
+        }
+        // Twice as many join in after each wait, so that one slow broker does not cost a wide job hundreds of commits.
+        let waits = cx.shared.topology.locate(self.role.task).1.ilog2() + 1;
+        let (_, due_at) = *self.overdue.get_or_insert((wanted, cx.now + cx.config().probe_after() * waits));
+        cx.now >= due_at && !cx.driver.is_stand_in(self.role)
     }
 
     /// Attends to a writer that has no new frames to commit.

@@ -33,6 +33,8 @@ pub(crate) type Ask<'a> = &'a dyn Fn(&str) -> bool;
 
 /// The stored format since which a job's record lists its imports.
 pub(crate) const LISTS_IMPORTS_SINCE: u32 = 24;
+/// The stored format since which a new job's named calls go by the job's name.
+pub(crate) const NAMES_GO_BY_JOB_SINCE: u32 = 29;
 
 /// The `tarn` command could not reach a store.
 #[derive(Debug, thiserror::Error)]
@@ -167,7 +169,7 @@ async fn describe(job: &Job) -> Result<Option<Origin>> {
 }
 
 fn provenance_after(job: &Job, record: &Record, origin: Option<&Origin>) -> Result<Provenance> {
-    let Provenance { mut imports, call_salt, .. } = record.assignment.provenance.clone();
+    let Provenance { mut imports, call_salt, salts_names, .. } = record.assignment.provenance.clone();
     imports.extend(ids_of_parts(job, origin).chain([import_id(job)]));
     // A job that moves calls again about the records that it had in hand, and about those that it reads again.
     let is_moving = |origin: &&Origin| {
@@ -175,7 +177,12 @@ fn provenance_after(job: &Job, record: &Record, origin: Option<&Origin>) -> Resu
         !record.progress.started && origin.plan.name == job.plan.name && !is_backfill
     };
     let call_salt = origin.filter(is_moving).map(|it| it.provenance.call_salt.unwrap_or(it.instance)).or(call_salt);
-    Ok(Provenance { imports, call_salt, shadow: shadow::after_import(job, record, origin)? })
+    let salts_names_too = |it: &Origin| it.provenance.salts_names || it.stored_format < NAMES_GO_BY_JOB_SINCE;
+    let salts_names = origin.filter(is_moving).map_or(salts_names, salts_names_too);
+    let shadow = shadow::after_import(job, record, origin)?;
+    let writers = shadow.as_ref().and_then(|_| shadow::writers_after_import(job, record, origin));
+    let is_from_other_job = origin.is_some_and(|origin| origin.plan.name != job.plan.name);
+    Ok(Provenance { imports, call_salt, shadow, writers, salts_names, is_from_other_job })
 }
 
 async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>> {

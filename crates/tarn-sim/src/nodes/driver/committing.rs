@@ -30,6 +30,10 @@ impl Committing for SimDriver<'_> {
         self.world.call(self.me, Call::Commit { sink, writer, commit });
     }
 
+    fn is_stand_in(&mut self, sink: Role) -> bool {
+        self.replicas.get(&sink).and_then(|replica| replica.appender.as_ref()).is_some_and(|it| it.machine.is_stand_in)
+    }
+
     fn has_writer_failed(&mut self, sink: Role) -> bool {
         self.replicas.get(&sink).and_then(|replica| replica.appender.as_ref()).is_some_and(|it| it.has_failed)
     }

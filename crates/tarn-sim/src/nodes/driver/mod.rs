@@ -66,7 +66,7 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    fn calls(&mut self) -> Option<&mut Calls> {
+    pub fn calls(&mut self) -> Option<&mut Calls> {
         self.stages.as_mut()?.calls.as_mut()
     }
 

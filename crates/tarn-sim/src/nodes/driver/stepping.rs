@@ -77,7 +77,7 @@ impl Stepping for SimDriver<'_> {
 
     fn release_calls(&mut self, primary: Role, settled: Tick) {
         let calls = self.replica(primary).calls().expect("only a task that has held calls releases any");
-        calls.release(settled).iter().for_each(|trail| self.world.make_call(trail));
+        calls.release(settled);
     }
 
     fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, Halt> {
