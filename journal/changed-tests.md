@@ -812,3 +812,13 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_a_query_can_make_a_stages_history` | Stricter. It had pinned a wrong value |
 | `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
 | `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |
+
+## Calls that write
+
+| test | change | why |
+| --- | --- | --- |
+| `test_a_true_conflict_of_a_call_that_a_crash_cut_off_is_tried_again_and_then_counts` | The job is cancelled and resumed with a timeout of 10 s and one attempt. It had a crash, ten minutes and four attempts | It pinned core-508, since it took the last of four doubted 409s for the answer. It still asks for the 409, after at least four more attempts |
+| `test_charges.py` | Its three payments have three keys, where the first and the third shared one | It needs three writes open at once, and a key now has only one |
+| The shadow in `test_beginnings.py`, whose key must differ | It is given `--allow-writes` | A shadow now makes no write without that |
+| The simulator's `--calling` | A released call is made at the end of a round in which the worker has its lease | So every seed checks that the lease comes back |
+| The audit's service and `check.writes` | The service answers 409 while it is at work, and each key's order is checked | Stricter |

@@ -25,7 +25,7 @@ There 11 payments had 21 keys once a stage had been added ([record-205](bugs/rec
 - Whether a call writes shows only in its request, so a Rust job or a POST is stopped at its first unnamed write. A failed job cannot otherwise gain a stage with state, so the stage of names is let through. It starts empty, and rightly, since no write had been made.
 - `Service::only_reads` has no default. Either default is wrong for someone: one makes writes early, and the other stops a job that only reads, after its upgrade.
 - At first a second record stopped a job that has an endpoint too. But a caller may use a request's id again after `remember`, and chooses every other field, so anyone could stop such a job with two requests. There it is a dead letter, as every other failure is, and the fallbacks show it.
-- A backfill draws a new salt each time, so a second run has other keys. A salt that came of the job's name would give two backfills of different files the same derived ids, and so lose charges.
+- A backfill draws a new salt each time, so a second run has other derived ids. Named ids now [go by the job's name](bugs/core-507-named-keys-went-by-the-run.md). A salt that came of the job's name would give two backfills of different files the same derived ids, and so lose charges.
 
 ## What is left
 

@@ -103,7 +103,7 @@ def test_a_call_keeps_its_id_through_a_move_but_not_in_a_shadow(tmp_path: Path) 
             launcher.send("payments", 100)
             first = next_key(launcher)
             launcher.tarn("savepoint", str(tmp_path / "saved"))
-        for flags, is_same in ("--dir moved", True), ("--dir shadow --job-name shadow", False):
+        for flags, is_same in ("--dir moved", True), ("--dir shadow --job-name shadow --allow-writes charge", False):
             keys = queue.Queue()
             with start(tmp_path, f"--from saved {flags}", "job.py") as launcher:
                 assert (next_key(launcher) == first) == is_same

@@ -32,7 +32,7 @@ def finish(payment, _):
 def pay(payments, service=charge, **more):
     payments.lookup(service, ask=lambda it: it, finish=finish, name="charge", timeout=600, **more).sink("out")
 job = tarn.Job("charges")
-priced = job.source("in", int).map(price).key_by(lambda it: it[0] % 2)
+priced = job.source("in", int).map(price).key_by(lambda it: it[0] % 3)
 """
 PADDED = CHARGES + "padded = priced.process(pad).filter(lambda it: it[0] > 0)\n"
 NAMED = PADDED + "pay(padded, id=lambda it: it[0])"

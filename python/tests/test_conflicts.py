@@ -97,5 +97,6 @@ def test_a_true_conflict_of_a_call_that_a_crash_cut_off_is_tried_again_and_then_
         job.tarn("cancel")
     # Those waits use up no attempt, so only a whole timeout ends them.
     with launch(tmp_path, code.replace("timeout=600", "timeout=10, attempts_max=1")) as job:
+        job.await_protection()
         assert job.values("out", 1) == [409]
         assert len(seen) >= 1 + 4

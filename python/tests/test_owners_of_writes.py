@@ -44,6 +44,7 @@ def test_a_shadow_stops_at_a_write_until_it_has_consent_and_then_uses_its_own_ke
         wait_for(lambda: "--allow-writes pay" in settled(job))
     assert calls(tmp_path) == before
     with launch(tmp_path, NAMED, *SHADOW, "--allow-writes=pay") as job:
+        job.await_protection()
         assert job.values("out", 1) == [1]
     assert len(set(calls(tmp_path))) == 2
 
@@ -51,6 +52,7 @@ def test_a_shadow_stops_at_a_write_until_it_has_consent_and_then_uses_its_own_ke
 def test_the_consent_that_a_renamed_job_had_at_its_import_lasts(tmp_path: Path) -> None:
     save_while_a_write_waits(tmp_path)
     with launch(tmp_path, NAMED, *SHADOW, "--allow-writes=pay") as job:
+        job.await_protection()
         job.values("out", 1)
         stop(job)
     with launch(tmp_path, NAMED, *SHADOW[:2]) as job:
@@ -65,5 +67,6 @@ def test_a_write_that_waits_in_a_savepoint_is_held_to_its_request(tmp_path: Path
     with launch(tmp_path, other, "--dir=moved", "--from=saved") as job:
         wait_for(lambda: "--await-lookups" in settled(job))
     with launch(tmp_path, NAMED, "--dir=moved") as job:
+        job.await_protection()
         assert job.values("out", 1) == [1]
     assert len(set(calls(tmp_path))) == 1

@@ -92,11 +92,10 @@ fn another_sink_settles_while_the_first_cannot_commit_and_only_then() {
             // With no output of their own, sinks commit only in order to settle.
             (2..6).for_each(|task| sim.set_congested(sim.primary(TaskId(task)), true));
             for stuck in [SINK.0, SINK.0 + 1, SINK.0 + 2] {
+                // An appending sink refreshes its bookmark in any case.
+                let is_unneeded = move |task| stuck == SINK.0 && task != SINK && matches!(fencing, Fencing::LastWins);
                 let unneeded = sim.lose(move |packet| {
-                    assert!(
-                        packet.committer().is_none_or(|task| task == SINK || stuck > SINK.0),
-                        "the first sink is sound"
-                    );
+                    assert!(!packet.committer().is_some_and(is_unneeded), "the first sink is sound");
                     false
                 });
                 let commits = sim.hold(move |packet| packet.committer().is_some_and(|task| task.0 < stuck));
@@ -118,7 +117,9 @@ fn a_worker_that_is_cut_off_with_a_queue_of_settled_calls_ceases_to_make_them() 
     for finality in FINALITIES {
         for takes_leader in [false, true] {
             let mut setup = Setup { makes_calls: true, is_service_slow: true, ..chain(1) };
-            setup.config.finality = finality;
+            // No cut of the simulated job has its calls, so the successor must find them in its replay.
+            let long = Duration::from_secs(60);
+            (setup.config.cut_interval, setup.config.checkpoint_interval, setup.config.finality) = (long, long, finality);
             let lease_ms = setup.config.lease().as_millis() as u64;
             let mut sim = Sim::protected(setup);
             go_idle(&mut sim);
