@@ -119,7 +119,8 @@ fn a_worker_that_is_cut_off_with_a_queue_of_settled_calls_ceases_to_make_them() 
             let mut setup = Setup { makes_calls: true, is_service_slow: true, ..chain(1) };
             // No cut of the simulated job has its calls, so the successor must find them in its replay.
             let long = Duration::from_secs(60);
-            (setup.config.cut_interval, setup.config.checkpoint_interval, setup.config.finality) = (long, long, finality);
+            (setup.config.cut_interval, setup.config.checkpoint_interval, setup.config.finality) =
+                (long, long, finality);
             let lease_ms = setup.config.lease().as_millis() as u64;
             let mut sim = Sim::protected(setup);
             go_idle(&mut sim);
