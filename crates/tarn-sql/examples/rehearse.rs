@@ -17,6 +17,8 @@ enum Order {
     Restart { sql: String, parallelism: u32 },
     /// Each message has its stream, its key and its value. Then the job takes a step.
     Send(Vec<(String, String, String)>),
+    /// Until the next restart, a stage fires only so many timers in a step.
+    LimitTimers(u32),
     /// Closes all windows.
     End,
 }
@@ -54,6 +56,10 @@ fn rehearse(orders: Vec<Order>) -> Result<Value, Error> {
                     }
                 }
                 run.step().map(|()| run)?
+            }
+            (Order::LimitTimers(most), Some(mut run)) => {
+                run.limit_timers(Some(most));
+                run
             }
             (Order::End, Some(mut run)) => {
                 run.end_input();

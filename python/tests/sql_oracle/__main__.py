@@ -6,7 +6,7 @@ import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from .cases import check
+from . import cases, upgrades
 
 SEEDS_EACH = 20
 
@@ -14,7 +14,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=1000, help="how many jobs to run")
+    parser.add_argument("--upgrades", action="store_true", help="edit each job twice while it runs")
     arguments = parser.parse_args()
+    check = upgrades.check if arguments.upgrades else cases.check
     seeds, totals = range(arguments.first, arguments.first + arguments.seeds), Counter[str]()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for complaints, counts in pool.map(

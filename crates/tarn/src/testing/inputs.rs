@@ -16,6 +16,8 @@ pub(super) struct Inbox {
     pub watermark: Watermark,
     /// Whether its timers wait for a table.
     pub awaits_loading: bool,
+    /// How many may fire otherwise, if the test has limited that.
+    pub timers_max: Option<u32>,
 }
 
 impl Inbox {

@@ -49,6 +49,7 @@ pub struct TestRun {
     reported: Vec<Watermark>,
     input_has_ended: bool,
     has_faults: bool,
+    timers_max: Option<u32>,
     outputs: BTreeMap<String, Vec<RawMessage>>,
     clock_us: u64,
     seeds: Xoshiro256PlusPlus,
@@ -102,6 +103,7 @@ impl TestRun {
             reported: Vec::new(),
             input_has_ended: false,
             has_faults: false,
+            timers_max: None,
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
             plan,
@@ -288,6 +290,7 @@ impl TestRun {
         let Some(event_time) = self.tasks[id.index()].stages().event_time() else { return Vec::new() };
         let inbox = &mut self.inboxes[id.index()];
         inbox.awaits_loading = self.watermarks.loaded().unwrap_or(0) < self.tasks[id.index()].stages().awaited_turn();
+        inbox.timers_max = self.timers_max;
         let is_idle = !inbox.has_records() && self.partitions[id.index()].is_idle(self.clock_us, event_time.idle_after);
         let partition = self.topology.locate(id).1;
         let pace = self.tasks[id.index()].pace(&self.watermarks);

@@ -350,7 +350,7 @@ impl Primary {
             shares: inbox.share.as_ref().map(std::slice::from_ref),
             watermark: inbox.watermark,
             is_sampled,
-            timers_max: inbox.awaits_loading.then_some(0),
+            timers_max: inbox.awaits_loading.then_some(0).or(inbox.timers_max),
             ..StepInput::default()
         };
         self.output.written.clear();

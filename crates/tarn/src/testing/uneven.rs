@@ -41,6 +41,12 @@ impl TestRun {
         Ok(())
     }
 
+    /// Has each stage fire only so many timers in a step, as in a backlog. The others stay overdue.
+    #[doc(hidden)]
+    pub fn limit_timers(&mut self, most: Option<u32>) {
+        self.timers_max = most;
+    }
+
     /// A task reports a watermark only once its frames have been consumed, but says at once that it has woken.
     fn tick(&mut self) {
         self.watermarks = Watermarks::default();

@@ -1,0 +1,312 @@
+"""Random jobs in which rows wait in every kind of stage, and the small edits that make their next versions.
+
+All amounts are positive, and a condition only asks for a sum or a count to be above something. So a frame that has started
+empty gives a value between the row's own and the true one, and no row that the true one would not.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from random import Random
+from typing import Literal
+
+# Tarn's text, or DuckDB's with whole frames, or DuckDB's with only the row itself in the frames that have started empty.
+Dialect = Literal["tarn", "whole", "least"]
+FRAMES = ["RANGE INTERVAL '10' SECOND PRECEDING", "RANGE INTERVAL '30' SECOND PRECEDING", ", id ROWS 3 PRECEDING"]
+ARGUMENTS = ["1", "{cents}", "{cents} * 2", "CASE WHEN {watched} THEN {cents} ELSE 1 END"]
+FILTERS = ["{shop} = 0", "{shop} <> 0", "{cents} > 20", "{watched}"]
+LAG = "WATERMARK FOR ts AS ts - INTERVAL '10' SECOND"
+
+
+@dataclass
+class Over:
+    argument: str
+    key: str
+    frame: str
+    has_started_empty: bool = False
+
+    def text(self, dialect: Dialect) -> str:
+        if dialect == "least" and self.has_started_empty:
+            return self.argument
+        return f"sum({self.argument}) OVER (PARTITION BY {self.key} ORDER BY ts {self.frame})"
+
+
+@dataclass
+class Rule:
+    table: str
+    # With `id`, it tells a row from the table's others.
+    label: str
+    view: str
+    condition: str
+    columns: dict[str, str]
+    # If it has a frame of its own, which gives the column `total`.
+    over: Over | None = None
+    is_windowed: bool = False
+
+    def text(self, dialect: Dialect) -> str:
+        columns = self.columns | ({"total": self.over.text(dialect)} if self.over else {})
+        listed = "".join(f", {text} AS {name}" for name, text in columns.items())
+        if not self.is_windowed:
+            return f"SELECT id, '{self.label}' AS label{listed} FROM {self.view} WHERE {self.condition}"
+        minute = "date_trunc('minute', ts)"
+        return (
+            f"SELECT minute({minute}) * 60 + 30 AS id, CAST({{card}} AS TEXT) AS label{listed} FROM {self.view} "
+            f"GROUP BY {{card}}, {minute} HAVING {self.condition}"
+        )
+
+    def names(self) -> list[str]:
+        return [*self.columns, *(["total"] if self.over else [])]
+
+
+@dataclass
+class Version:
+    # The columns of the first view, each with what the view calls it.
+    names: dict[str, str]
+    is_union: bool
+    condition: str
+    watched_count: int
+    overs: dict[str, Over]
+    # The key of each as-of join, and the columns of their table.
+    lookups: list[str]
+    levels: list[str]
+    dispute_join: str
+    rules: list[Rule]
+    serial: int = 0
+    discards: list[str] = field(default_factory=list)
+
+    def views(self, dialect: Dialect) -> dict[str, str]:
+        watched = f"card IN ({', '.join(str(3 * it) for it in range(250))}, {self.watched_count})"
+        listed = ", ".join(f"{watched if it == 'watched' else it} AS {name}" for it, name in self.names.items())
+        streams = ["shop", "web"] if self.is_union else ["shop"]
+        overs = "".join(f", {over.text(dialect)} AS {name}" for name, over in self.overs.items())
+        columns, joins = "", ""
+        for index, key in enumerate(self.lookups):
+            columns += "".join(f", c{index}.{it} AS {it}{index}" for it in self.levels)
+            joins += (
+                f" JOIN cards FOR SYSTEM_TIME AS OF s.ts c{index} ON s.{key} = c{index}.card"
+                if dialect == "tarn"
+                else f" ASOF JOIN cards c{index} ON s.{key} = c{index}.card AND s.ts >= c{index}.ts"
+            )
+        if self.dispute_join:
+            bounds = "d.ts BETWEEN s.ts AND s.ts + INTERVAL '30' SECOND"
+            joins += f" {self.dispute_join} disputes d ON d.payment = s.id AND {bounds}"
+        views = {
+            "base": " UNION ALL ".join(f"SELECT id, ts, {listed} FROM {it} WHERE {self.condition}" for it in streams),
+            "scored": f"SELECT *{overs} FROM base",
+            "joined": f"SELECT s.*{columns} FROM scored s{joins}",
+        }
+        return {name: text.format(**self.names) for name, text in views.items()}
+
+    def query(self, rule: Rule, dialect: Dialect) -> str:
+        return rule.text(dialect).format(**self.names)
+
+    def sql(self) -> str:
+        def declared(names: list[str]) -> str:
+            return "".join(f", {it} BIGINT" for it in names)
+
+        paid = declared([it for it in self.names if it != "watched"])
+        statements = [
+            "SET late_rows = 'late'",
+            *(f"CREATE TABLE {it} (id BIGINT{paid}, ts TIMESTAMP, {LAG})" for it in ["shop", "web"]),
+            f"CREATE TABLE cards (card BIGINT{declared(self.levels)}, ts TIMESTAMP, {LAG})",
+            f"CREATE TABLE disputes (payment BIGINT, ts TIMESTAMP, {LAG})",
+            *(f"CREATE VIEW {name} AS {text}" for name, text in self.views("tarn").items()),
+            *{f"CREATE TABLE {it.table} (id BIGINT, label TEXT{declared(it.names())})": None for it in self.rules},
+            *(f"INSERT INTO {it.table} {self.query(it, 'tarn')}" for it in self.rules),
+        ]
+        return ";\n".join([*statements, "\n".join(self.discards)])
+
+    def fresh(self, word: str) -> str:
+        self.serial += 1
+        return f"{word}{self.serial}"
+
+    def readers(self) -> list[Rule]:
+        """The rules that can name the columns with `OVER`, and have tables of their own. The first rule is never edited."""
+        alone = [it for it in self.rules[1:] if sum(other.table == it.table for other in self.rules) == 1]
+        return [it for it in alone if it.view != "base" and not it.is_windowed and not it.over]
+
+    def windows(self) -> list[Rule]:
+        return [it for it in self.rules if it.is_windowed]
+
+
+def random_over(random: Random) -> Over:
+    return Over(random.choice(ARGUMENTS), random.choice(["{card}", "{card}", "{shop}"]), random.choice(FRAMES))
+
+
+def above(random: Random, value: str) -> str:
+    return f"{value} > {random.choice([0, 0, 1, 30])}"
+
+
+def random_rule(random: Random, job: Version, kind: str) -> Rule:
+    name = job.fresh("rule")
+    if kind == "window":
+        view, columns = random.choice(["base", "scored"]), {"owed": "coalesce(sum({cents}), 0)"}
+        return Rule(name, name, view, above(random, "count(*)").replace("30", "0"), columns, is_windowed=True)
+    if kind == "alert":
+        return Rule("alerts", name, "base", random.choice(FILTERS), {}, over=random_over(random))
+    condition = random.choice(["true", "{watched}", above(random, random.choice(list(job.overs)))])
+    return Rule(name, name, kind, condition, {"cents": "{cents}"} | {it: it for it in job.overs})
+
+
+def first_version(random: Random) -> Version:
+    job = Version(
+        names={it: it for it in ["card", "shop", "cents", "watched"]},
+        is_union=random.random() < 0.4,
+        condition=random.choice(["true", "cents > 5"]),
+        watched_count=0,
+        overs={f"over{it}": random_over(random) for it in "abc"[: random.randint(1, 3)]},
+        lookups=["{card}"] * random.randint(0, 1),
+        levels=["level"],
+        dispute_join=random.choice(["", "JOIN", "LEFT JOIN"]),
+        rules=[Rule("tap", "tap", "joined", "true", {})],
+    )
+    job.rules += [random_rule(random, job, it) for it in ["scored", "joined", "window"]]
+    job.rules += [random_rule(random, job, "alert") for _ in range(random.randint(0, 2))]
+    return job
+
+
+# Each edit raises `IndexError` if the job has nothing that it could apply to.
+
+
+def new_over(random: Random, job: Version) -> str:
+    name = job.fresh("over")
+    job.overs[name] = replace(random_over(random), has_started_empty=True)
+    return name
+
+
+def add_a_frame(random: Random, job: Version) -> None:
+    name = new_over(random, job)
+    random.choice(job.readers()).columns[name] = name
+
+
+def add_an_aggregate(random: Random, job: Version) -> None:
+    random.choice(job.windows()).columns[job.fresh("most")] = f"max({random.choice(ARGUMENTS)} + {job.serial})"
+
+
+def declare_fee(random: Random, job: Version) -> Rule:
+    job.names["fee"] = random.choice([it for it in ["fee"] if it not in job.names])
+    return random.choice(job.readers())
+
+
+def add_a_tables_column(random: Random, job: Version) -> None:
+    declare_fee(random, job).columns["fee"] = "{fee}"
+
+
+def add_a_rule(random: Random, job: Version) -> None:
+    rule = random_rule(random, job, random.choice(["scored", "joined", "window", "alert", "alert"]))
+    if rule.over:
+        rule.over.has_started_empty = True
+    job.rules.insert(random.randint(1, len(job.rules)), rule)
+
+
+def move_columns(random: Random, job: Version) -> None:
+    job.overs = dict(random.sample(list(job.overs.items()), len(job.overs)))
+    job.names = dict(random.sample(list(job.names.items()), len(job.names)))
+
+
+def move_rules(random: Random, job: Version) -> None:
+    job.rules[1:] = random.sample(job.rules[1:], len(job.rules) - 1)
+
+
+def change_a_condition(random: Random, job: Version) -> None:
+    random.choice(job.readers()).condition = above(random, random.choice(["{cents}", *job.overs]))
+
+
+def widen_a_condition(random: Random, job: Version) -> None:
+    rule = random.choice(job.readers())
+    rule.condition += f" OR {above(random, new_over(random, job))}"
+
+
+def drop_a_frame(random: Random, job: Version) -> None:
+    name = random.choice([it for it in list(job.overs)[1:] if all(it not in rule.condition for rule in job.rules)])
+    del job.overs[name]
+    for rule in job.rules:
+        rule.columns.pop(name, None)
+
+
+def change_a_frame(random: Random, job: Version) -> None:
+    over, other = random.choice(list(job.overs.values())), random_over(random)
+    part = random.choice(["argument", "frame", "frame", "key"])
+    setattr(over, part, getattr(other, part))
+
+
+def rename_a_column(random: Random, job: Version) -> None:
+    job.names[random.choice(list(job.names))] = job.fresh("name")
+
+
+def swap_two_names(random: Random, job: Version) -> None:
+    one, other = random.sample(["card", "shop", "cents"], 2)
+    job.names[one], job.names[other] = job.names[other], job.names[one]
+
+
+def lengthen_the_list(random: Random, job: Version) -> None:
+    job.watched_count += 1
+
+
+def change_the_first_condition(random: Random, job: Version) -> None:
+    job.condition = f"cents > {random.randint(6, 40)}"
+
+
+def decide_by_a_new_column(random: Random, job: Version) -> None:
+    if random.random() < 0.5:
+        declare_fee(random, job).condition = random.choice(["{fee} > 0", "{fee} IS NULL", "{shop} = 0 OR {fee} > 0"])
+    else:
+        random.choice(job.readers()).condition = above(random, new_over(random, job))
+
+
+def change_an_aggregate(random: Random, job: Version) -> None:
+    rule = random.choice(job.windows())
+    if random.random() < 0.5:
+        rule.columns["owed"] = "coalesce(sum({cents} + 1), 0)"
+    else:
+        rule.condition = "min({cents}) > 0"
+
+
+def remove_a_rule(random: Random, job: Version) -> None:
+    job.rules.remove(random.choice([it for it in job.rules if it.over] + job.rules[1:]))
+
+
+def split_a_rule(random: Random, job: Version) -> None:
+    rule = random.choice([it for it in job.readers() if it.view == "scored"])
+    rule.columns = {"cents": "{cents}"}
+    job.rules.append(replace(rule, view=random.choice(["base", "scored"]), condition="{shop} = 0"))
+    rule.condition = f"{{shop}} <> 0 AND ({rule.condition})"
+
+
+def join_the_table_again(random: Random, job: Version) -> None:
+    random.choice(job.lookups)
+    job.lookups.append("{shop}")
+
+
+def add_to_the_joined_table(random: Random, job: Version) -> None:
+    random.choice(job.lookups)
+    job.levels.append(random.choice([it for it in ["tier"] if it not in job.levels]))
+    rule = random.choice([it for it in job.readers() if it.view == "joined"])
+    rule.columns["tier"] = "tier0"
+
+
+Edit = Callable[[Random, Version], None]
+NEVER_REFUSED: list[Edit] = [
+    add_a_frame,
+    add_an_aggregate,
+    add_a_tables_column,
+    add_a_rule,
+    move_columns,
+    move_rules,
+    change_a_condition,
+    widen_a_condition,
+]
+EDITS: list[Edit] = [
+    *NEVER_REFUSED,
+    drop_a_frame,
+    change_a_frame,
+    rename_a_column,
+    swap_two_names,
+    lengthen_the_list,
+    change_the_first_condition,
+    decide_by_a_new_column,
+    change_an_aggregate,
+    remove_a_rule,
+    split_a_rule,
+    join_the_table_again,
+    add_to_the_joined_table,
+]
