@@ -812,3 +812,9 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_a_query_can_make_a_stages_history` | Stricter. It had pinned a wrong value |
 | `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
 | `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |
+
+## Rows that wait through an upgrade
+
+| test | change | why |
+| --- | --- | --- |
+| `test_a_rule_can_be_added_in_front_of_another_with_the_same_names` | It has left the known issues, and is now a case of `test_each_rule_keeps_its_own_state_wherever_it_stands` | Stricter. It asked only for no refusal, and now for every row and count too |

@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from random import Random
@@ -181,6 +182,34 @@ def test_a_left_joins_condition_guards_those_after_it(rehearsal: Rehearsal) -> N
         LEFT JOIN t b ON a.k = b.k AND a.ts = b.ts AND a.n <> 0 AND 10 // a.n > 0"""
     rows = [{"k": str(n), "n": n, "ts": "2024-01-01"} for n in [0, 5]]
     assert sorted(str(it["v"]) for it in outputs(rehearsal, sql, rows)["o"]) == ["5", "None"]
+
+
+def test_a_left_joins_condition_guards_every_key(rehearsal: Rehearsal) -> None:
+    sql = f"""{TABLES} INSERT INTO o SELECT b.k FROM t a
+        LEFT JOIN t b ON a.n > 0 AND a.n = b.n AND b.n = CAST(a.k AS BIGINT) AND a.ts = b.ts"""
+    rows = [{"k": k, "n": n, "ts": "2024-01-01"} for k, n in [("none", 0), ("5", 5)]]
+    assert sorted(str(it["v"]) for it in outputs(rehearsal, sql, rows)["o"]) == ["5", "None"]
+
+
+@pytest.mark.parametrize(
+    "join",
+    [
+        "JOIN t b ON a.ts = b.ts AND b.n BETWEEN 1 AND a.n AND 10 // a.n > 0",
+        "JOIN t b ON a.ts = b.ts AND a.n > b.n - 1 AND b.n <> 0 AND 10 // a.n > 0 AND 10 // b.n > 0",
+        ", t b WHERE a.ts = b.ts AND b.n BETWEEN 1 AND a.n AND 10 // a.n > 0",
+        "JOIN t b ON a.ts = b.ts AND a.n + 1 > 1 AND b.n = 25 // a.n",
+    ],
+)
+def test_an_inner_joins_condition_is_not_moved_before_its_guard(rehearsal: Rehearsal, join: str) -> None:
+    rows = [{"k": str(n), "n": n, "ts": "2024-01-01"} for n in [0, 5]]
+    assert outputs(rehearsal, f"{TABLES} INSERT INTO o SELECT a.k FROM t a {join}", rows)["o"] == [{"v": "5"}]
+
+
+def test_all_readers_of_a_sample_get_the_same_rows(rehearsal: Rehearsal) -> None:
+    sql = f"""{TABLES} INSERT INTO o WITH chosen AS (SELECT k FROM t WHERE random() < 0.5)
+        SELECT k FROM chosen UNION ALL SELECT k FROM chosen"""
+    rows = outputs(rehearsal, sql, [{"k": str(it), "ts": "2024-01-01"} for it in range(100)])["o"]
+    assert set(Counter(it["v"] for it in rows).values()) == {2}
 
 
 def test_times_reach_the_end_of_9999(rehearsal: Rehearsal) -> None:

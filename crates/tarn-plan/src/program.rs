@@ -43,6 +43,13 @@ pub trait Program: Send + Sync {
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
 
+    /// Those, and the stages that it discards but for the records that wait in them. A task takes rows on for all of these.
+    fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
+
+    /// Gives the stages of `former` the names that they have in this job, and says which have changed, from old to new. Only a
+    /// compiler, which makes names up, changes any.
+    fn rename(&self, former: &mut Plan) -> Renames;
+
     /// What [`Folder::set_sieves`](tarn_state::Folder::set_sieves) needs, for the states that its tasks have adopted a share of.
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve>;
 
@@ -206,7 +213,28 @@ pub const CALL_NAMES: &str = "the names of calls";
 /// What that stage's name adds to its lookup's.
 pub const CALL_NAMES_SUFFIX: &str = "-ids";
 
+/// Begins the name of the job that an import makes up.
+pub const IMPORT_OF: &str = "the import of ";
+
+/// The new name of each stage that has had another.
+pub type Renames = BTreeMap<String, String>;
+
 impl Plan {
+    /// Renames its stages wherever the engine names them.
+    pub fn rename(&mut self, renames: &Renames) {
+        fn of<V>(map: &mut BTreeMap<String, V>, renames: &Renames) {
+            let renamed = |(stage, it)| (renames.get(&stage).cloned().unwrap_or(stage), it);
+            *map = std::mem::take(map).into_iter().map(renamed).collect();
+        }
+        of(&mut self.state, renames);
+        of(&mut self.shapes, renames);
+        of(&mut self.terms.hints, renames);
+        of(&mut self.terms.changelogs, renames);
+        for stage in self.vertices.iter_mut().flat_map(|it| &mut it.stages) {
+            renames.get(stage).into_iter().for_each(|name| stage.clone_from(name));
+        }
+    }
+
     /// The plan without its names.
     pub fn topology(&self) -> Topology {
         Topology::new(self.vertices.iter().map(|vertex| vertex.shape.clone()).collect())
@@ -310,6 +338,18 @@ impl Plan {
         self.changes.contains(change) || change.since <= self.rewritten_in && change.since < self.version
     }
 
+    /// Whether stage `first` runs before stage `then` in one vertex, or in a vertex that leads to that of `then`.
+    pub fn feeds(&self, first: &str, then: &str) -> bool {
+        let mut reached = BTreeSet::new();
+        // An import's made-up job has a stage twice, and no edges.
+        self.vertices.iter().enumerate().any(|(id, vertex)| {
+            let is_fed = vertex.shape.upstreams.iter().any(|upstream| reached.contains(&upstream.0));
+            let mut later = vertex.stages.iter().skip_while(|stage| !is_fed && *stage != first).peekable();
+            reached.extend(later.peek().map(|_| id));
+            later.any(|stage| stage == then)
+        })
+    }
+
     /// One of [`shapes`](Plan::shapes).
     pub fn shape(&self, stage: &str, what: &str) -> Option<&Shape> {
         self.shapes.get(stage)?.get(what)
@@ -366,7 +406,7 @@ pub struct Legacy<'a> {
     pub is_same_code: bool,
     /// The types that its code declared.
     pub hints: &'a Hints,
-    /// What [`Program::heirs`] gave.
+    /// What [`Program::heirs_of_rows`] gave.
     pub heirs: &'a BTreeSet<String>,
     /// What the task's last [`cut`](Restoring::cut) gave.
     pub meta: &'a [u8],

@@ -6,7 +6,7 @@
 //! | `plan` | Has DataFusion plan each query, and turns the plan's operators into stages |
 //! | `expression` | Gives expressions their types, and has DataFusion evaluate them for a step's rows at once |
 //! | `rows` | The one type of record, and its ways to JSON and to Arrow |
-//! | `succession` | Refuses a new version that would misread state |
+//! | `succession` | Refuses a new version that would misread state, or lose rows that wait |
 
 mod expression;
 mod meaning;

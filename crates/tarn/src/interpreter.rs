@@ -21,7 +21,7 @@ pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinte
 pub use crate::encoding::is_sampling;
 pub use crate::serving::IdType;
 pub use crate::task::key_types::{KeyType, Map, vet_map_key};
-pub use tarn_plan::program::{Hints, Plan};
+pub use tarn_plan::program::{Hints, Plan, Renames};
 pub use tarn_plan::query::Reading;
 
 /// The runtime of the language in which a job's stages are written.
@@ -104,6 +104,24 @@ pub enum Occasion {
     Upgrade,
 }
 
+/// What has made a job of another language. All its records have one type, so only it knows what stored ones mean.
+///
+/// The table of each of its as-of joins is discarded with any source that only fills that.
+pub trait Compiler: Send + Sync + 'static {
+    /// What the next version finds among the plan's terms.
+    fn notes(&self) -> serde_json::Value;
+
+    /// See [`Program::rename`](tarn_plan::program::Program::rename). A second call must find nothing to change.
+    fn rename(&self, former: &mut Plan) -> Renames;
+
+    /// Looks at the plan of the version that this one is to go on from, before any other check. It may refuse, in the words
+    /// of the job's own language.
+    fn vet(&self, former: &Plan) -> Result<(), String>;
+
+    /// Whether a stage that is discarded could go on with the records that wait in its namesake.
+    fn can_use_records(&self, stage: &str, former: &Plan) -> bool;
+}
+
 /// Leaves a function that has no way to return an error. The record becomes a dead letter, or else stops the job.
 pub fn fail_record(reason: String) -> ! {
     Fault::of_record(reason).escape()
@@ -145,10 +163,9 @@ impl Job {
         self.graph.borrow_mut().wording = names;
     }
 
-    /// Has `vet` look at the plan of the version that this one is to go on from, before any other check. It may refuse,
-    /// in the words of the job's own language.
-    pub fn vet_former(&self, vet: impl Fn(&Plan) -> Result<(), String> + Send + Sync + 'static) {
-        self.graph.borrow_mut().succession.vet = Some(Arc::new(vet));
+    /// Says that `compiler` has made the job.
+    pub fn compiled_by(&self, compiler: impl Compiler) {
+        self.graph.borrow_mut().succession.compiler = Some(Arc::new(compiler));
     }
 
     /// Tells the code of the job's stages from any other, whatever runs it. Only other code can make keys of another type.

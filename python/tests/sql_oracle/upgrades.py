@@ -93,6 +93,7 @@ def next_phase(random: Random, rehearsal: Rehearsal, former: Version) -> Phase:
         phase.reads_cards_again |= "'cards'" in refusal
         overs = [*job.overs.items(), *(("total", it.over) for it in job.rules if it.over)]
         for name, over in overs:
+            over.has_lost_rows |= phase.loses_rows or bool(phase.excused_tables)
             over.has_started_empty |= phase.loses_rows or f".{name}" in refusal
     return phase
 
@@ -133,7 +134,7 @@ def faults(phases: list[Phase], answers: list[list[Rows]], outputs: dict[str, li
             if table == "late":
                 yield f"a row is late: {row}"
             else:
-                written[table, row.pop("label"), row.pop("id")].append(row)
+                written[table, str(row.pop("label")), row.pop("id") or 0].append(row)
     windows = {rule.table for phase in phases for rule in phase.job.windows()}
     for identity in sorted({*written, *(it for _, whole in answers for it in whole)}):
         table, _, id = identity

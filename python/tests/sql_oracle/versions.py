@@ -23,10 +23,15 @@ class Over:
     key: str
     frame: str
     has_started_empty: bool = False
+    has_lost_rows: bool = False
 
     def text(self, dialect: Dialect) -> str:
+        # A frame that goes by the number of rows does not get over a loss in any given time.
+        if dialect != "tarn" and self.has_lost_rows and "ROWS" in self.frame:
+            return "0" if dialect == "least" else "9999"
         if dialect == "least" and self.has_started_empty:
-            return self.argument
+            # A row that has waited behind a union has the former version's list.
+            return "1" if "{watched}" in self.argument else self.argument
         return f"sum({self.argument}) OVER (PARTITION BY {self.key} ORDER BY ts {self.frame})"
 
 

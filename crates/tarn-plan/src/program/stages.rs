@@ -65,6 +65,9 @@ pub trait Inheriting {
     fn with_types_of(&self, meta: &[u8], others: &[bytes::Bytes], heirs: &BTreeSet<String>)
     -> Result<Vec<u8>, Failure>;
 
+    /// A stopped task's `meta`, with its stages [renamed](super::Program::rename).
+    fn renamed(&self, meta: &[u8], renames: &super::Renames) -> Result<Vec<u8>, Failure>;
+
     /// Holds a checkpoint that other code has made, and that this is to replay from, against what no plan shows. Gives the
     /// meta to restore.
     fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure>;

@@ -26,6 +26,15 @@ pub struct Terms {
     pub timers: BTreeSet<String>,
     /// For each table and each broadcast state, the sources that are read only to fill it, or to fill others.
     pub changelogs: BTreeMap<String, Vec<String>>,
+    /// Whether those are complete. Up to stored format 28 they lacked the sources of any table that the records had met before.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_whole_changelogs: bool,
+    /// For each lookup, in words: the stages with state, the lookups and the outputs that its records go on to.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub after_lookups: BTreeMap<String, BTreeSet<String>>,
+    /// What a compiler has noted for its own check of the next version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notes: Option<serde_json::Value>,
     /// For each stage with features, how long each feature's history is kept.
     pub histories_us: BTreeMap<String, BTreeMap<String, u64>>,
     /// The names of its models. Its log says which version of each a step used.
@@ -136,6 +145,12 @@ impl Plan {
             let (part, _) = parts.iter().find(|(part, hint)| known.get(*part) != Some(hint))?;
             Some(format!("may store what the old one cannot read, in {place}: see the type hint of {part}"))
         });
-        other_type.or_else(|| self.dropped_history(&old.terms.histories_us))
+        // A compiler has a hint for each field of the rows that wait.
+        let lacking = old.terms.hints.iter().filter(|_| old.terms.notes.is_some()).find_map(|(place, parts)| {
+            let own = self.terms.hints.get(place)?;
+            let part = parts.keys().find(|part| !own.contains_key(*part))?;
+            Some(format!("would leave rows in {place} that lack what the old one needs: see the type hint of {part}"))
+        });
+        other_type.or(lacking).or_else(|| self.dropped_history(&old.terms.histories_us))
     }
 }

@@ -9,6 +9,7 @@ use crate::types::{BIGINT, DIGITS_MAX, Type};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use tarn::interpreter::fail_record;
 use tarn::{Accumulator, Error};
 
@@ -185,6 +186,11 @@ impl Scalar {
 }
 
 impl Aggregate {
+    /// The id of its result, and those of its argument and of the `keys` that its rows are grouped by.
+    pub fn reading(&self, keys: &[Arc<str>]) -> (Arc<str>, Vec<Arc<str>>) {
+        (self.result.id.clone(), self.argument.iter().map(|it| &it.id).chain(keys).cloned().collect())
+    }
+
     pub fn argument<'a>(&self, row: &'a Row) -> Option<Value<'a>> {
         row.get(self.argument.as_ref()?.tag)
     }

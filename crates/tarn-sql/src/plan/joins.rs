@@ -1,6 +1,6 @@
 //! Joins on equal keys: of rows whose times are within some bounds of each other, or with a table as it was.
 
-use super::relation::{Keeping, Relation};
+use super::relation::{Keeping, Redo, Relation};
 use super::stream::{Builder, Flow, Kept, Node, each_branch};
 use super::{Compiler, Site, spoken};
 use crate::expression::program::DROPPED_US;
@@ -10,6 +10,7 @@ use crate::refusal::{Refusal, Result, refuse};
 use crate::rows::debezium::Changes;
 use crate::rows::text::{Key, key_of};
 use crate::rows::{Row, Side, Slot};
+use crate::succession::effects::Effect;
 use crate::syntax::{AS_OF, UNNAMED};
 use datafusion_common::tree_node::{Transformed, TreeNode};
 use datafusion_common::{Column, DFSchemaRef};
@@ -37,6 +38,19 @@ struct Conditions {
     /// A left join keeps the rows that fail these, but they match nothing.
     left_guards: Vec<Typed>,
     others: Vec<Expr>,
+    /// How many have been read, and how many of those are applied to each side before the join.
+    read_count: usize,
+    moved_counts: [usize; 2],
+    guarded: Vec<Guarded>,
+}
+
+/// A condition on one side that may fail, and follows one that only the join can apply.
+struct Guarded {
+    condition: Expr,
+    side: usize,
+    /// Its place among that side's filters, and the one that it would have among the others.
+    filter: usize,
+    other: usize,
 }
 
 /// How rows are matched, beside their keys.
@@ -83,7 +97,7 @@ impl Compiler {
         let exists = changing.map(|(_, changes)| changes.exists.tag);
 
         let mut keys = Vec::new();
-        for (index, (side, own)) in sides.iter_mut().zip(&conditions.keys).enumerate() {
+        for (index, (side, own)) in sides.iter_mut().zip(&conditions.guarded_keys()?).enumerate() {
             // A null equals nothing, but is a key like any other.
             if index == 1 || !is_left {
                 own.iter().try_for_each(|key| side.relation.filter(key.is_not_null()?))?;
@@ -99,7 +113,13 @@ impl Compiler {
                 .filter(|it| !it.starts_with(UNNAMED))
                 .unwrap_or_else(|| "subquery".to_owned())
         });
-        let [left, right] = sides.map(|it| it.relation);
+        let [mut left, mut right] = sides.map(|it| it.relation);
+        if is_left {
+            // This key shows whether a row has a match. Every right row has it, since it is part of the join's definition.
+            right.computed.remove(&keys[1][0].id);
+        }
+        left.forget_computed();
+        right.forget_computed();
         let parts = conditions.keys.iter().flatten().map(|it| it.meaning).chain([left.rows, right.rows]);
         let (definition, words) = matching.words();
         let rows = Meaning::of(format_args!("{definition} {is_left}"), parts);
@@ -108,7 +128,7 @@ impl Compiler {
         if is_left {
             // For a row with no match, even a constant must be null.
             let has_match = Typed::of_slot(&keys[1][0].joined(Side::Right, &qualifiers[1])).is_not_null()?;
-            for column in right.columns.iter_mut().filter(|it| it.slot_id().is_none()) {
+            for column in right.values().filter(|it| it.slot_id().is_none()) {
                 *column = column.clone().only_if(has_match.clone())?;
             }
         }
@@ -125,10 +145,16 @@ impl Compiler {
         };
         let slots = [left.slots, right.slots].concat();
         let mut kept = Kept::new(&stage, words, rows).holding(&slots);
-        if let Matching::AsOf = matching {
-            kept.table_sources = &right.node.sources() - &left.node.sources();
+        if is_as_of {
+            kept.has_table = true;
+            kept.table_sources = &right.node.sources(true) - &left.node.sources(false);
         }
-        let node = Node::new(vec![left.node, right.node], vec![kept], move |builder, inputs| {
+        let effect = Effect {
+            keys: keys.iter().map(|own| own.iter().map(|it| it.id.clone()).collect()).collect(),
+            has_table: is_as_of,
+            ..Effect::default()
+        };
+        let node = Node::new(vec![left.node, right.node], vec![kept], effect, move |builder, inputs| {
             let sides = inputs.into_iter().zip(matching.shifts_us()).zip(&keys).map(|((flow, shift_us), keys)| {
                 let shift = move |row: Row| Row { time_us: row.time_us + shift_us as u64, ..row };
                 if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }.key_by(keys)
@@ -140,11 +166,9 @@ impl Compiler {
         let mut output =
             Relation { columns: [left.columns, right.columns].concat(), ..Relation::of(node, Vec::new(), rows, times) };
         output.set_slots(slots)?;
-        for condition in &conditions.others {
-            output
-                .filter(Scope::typed(&plan.schema, &output.columns, condition)?)
-                .map_err(|refusal| refusal.near(condition))?;
-        }
+        output.history = [left.history, right.history].concat();
+        output.redo(&site.scope)?;
+        conditions.others.iter().try_for_each(|it| output.filter_by(&site.scope, &plan.schema, it))?;
         Ok(output)
     }
 }
@@ -222,22 +246,32 @@ fn joined(left: &Row, right: Option<&Row>, time_us: u64) -> Row {
 }
 
 impl Relation {
-    /// As one side of a join shows it.
-    fn joined(self, side: Side, qualifier: &str) -> Result<Relation> {
+    /// As one side of a join shows it. Its conditions are part of the join's definition, and so are not applied again.
+    fn joined(mut self, side: Side, qualifier: &str) -> Result<Relation> {
         let rename = |expr| match expr {
             Expr::Column(column) => Ok(Transformed::yes(Expr::Column(Column::new_unqualified(side.id(&column.name))))),
             other => Ok(Transformed::no(other)),
         };
-        let columns = self
-            .columns
-            .into_iter()
-            .map(|it| Ok(Typed { expr: it.expr.transform_up(rename)?.data, meaning: side.meaning(it.meaning), ..it }));
+        for value in self.values() {
+            value.expr = std::mem::take(&mut value.expr).transform_up(rename)?.data;
+            value.meaning = side.meaning(value.meaning);
+        }
+        self.history.retain_mut(|step| {
+            let Redo::Columns(columns) = step else { return false };
+            columns.iter_mut().for_each(|(slot, _)| *slot = slot.joined(side, qualifier));
+            true
+        });
         Ok(Relation {
             slots: self.slots.iter().map(|it| it.joined(side, qualifier)).collect(),
-            columns: columns.collect::<Result<_>>()?,
             times: self.times.into_iter().map(|it| side.meaning(it)).collect(),
             ..self
         })
+    }
+
+    /// Its columns, and the definitions of the large ones.
+    fn values(&mut self) -> impl Iterator<Item = &mut Typed> {
+        let large = self.history.iter_mut().filter_map(|it| if let Redo::Columns(all) = it { Some(all) } else { None });
+        self.columns.iter_mut().chain(large.flatten().map(|(_, value)| value))
     }
 }
 
@@ -298,11 +332,46 @@ impl Conditions {
         if self.keys[0].is_empty() {
             refuse!("a JOIN without equal keys is not supported; add some, as in a.card = b.card");
         }
-        // The first ends up outermost, and so guards the others.
-        for guard in self.left_guards.drain(..).rev() {
-            self.keys[0][0] = self.keys[0][0].clone().only_if(guard)?;
+        self.keys[0][0] = self.guard(&self.keys[0][0])?;
+        // They still count among the rows of their sides, and so in the join's definition.
+        for Guarded { condition, side, filter, other } in self.guarded.drain(..).rev() {
+            sides[side].relation.filters.remove(filter);
+            self.others.insert(other, condition);
         }
         Ok(matching)
+    }
+
+    /// A key of the left side, or null for a row that can match nothing.
+    fn guard(&self, key: &Typed) -> Result<Typed> {
+        // The first ends up outermost, and so guards the others.
+        self.left_guards.iter().rev().try_fold(key.clone(), |key, guard| key.only_if(guard.clone()))
+    }
+
+    /// The keys as they are computed. One null key is enough to match nothing, and the definition has only that one guarded.
+    fn guarded_keys(&self) -> Result<[Vec<Typed>; 2]> {
+        let mut keys = self.keys.clone();
+        for key in keys[0].iter_mut().skip(1).filter(|it| it.may_fail) {
+            *key = self.guard(key)?;
+        }
+        Ok(keys)
+    }
+
+    /// Has a condition applied to one side before the join, which spares that some rows.
+    fn move_before(
+        &mut self,
+        sides: &mut [Operand; 2],
+        side: usize,
+        own: Typed,
+        condition: &Expr,
+        is_left: bool,
+    ) -> Result<()> {
+        // A left join could not tell afterwards whether a row has no match left.
+        if own.may_fail && !is_left && self.moved_counts[side] + 1 < self.read_count {
+            let (filter, other) = (sides[side].relation.filters.len(), self.others.len());
+            self.guarded.push(Guarded { condition: condition.clone(), side, filter, other });
+        }
+        self.moved_counts[side] += 1;
+        sides[side].relation.filter(own)
     }
 
     fn read_as_of(&mut self, sides: &[Operand; 2], time: &Expr, on: &[&Expr]) -> Result<Matching> {
@@ -330,6 +399,7 @@ impl Conditions {
             let halves = [(**expr).clone().gt_eq((**low).clone()), (**expr).clone().lt_eq((**high).clone())];
             return halves.iter().try_for_each(|half| self.add(sides, half, is_left));
         }
+        self.read_count += 1;
         if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition
             && let Some(swapped) = op.swap()
             && (self.compare(sides, left, *op, right)? || self.compare(sides, right, swapped, left)?)
@@ -340,11 +410,11 @@ impl Conditions {
             true => sides[1].typed(condition)?,
             false => Some(Scope::typed(&sides[1].schema, &[], condition)?),
         };
-        // A condition on one side spares the join some rows. But a draw must be made for each pair.
+        // A draw must be made for each pair.
         match [sides[0].typed(condition)?, of_right].map(|own| own.filter(|it| !it.is_ambient())) {
-            [_, Some(own)] => sides[1].relation.filter(own)?,
+            [_, Some(own)] => self.move_before(sides, 1, own, condition, is_left)?,
             [Some(own), _] if is_left => self.left_guards.push(own),
-            [Some(own), _] => sides[0].relation.filter(own)?,
+            [Some(own), _] => self.move_before(sides, 0, own, condition, is_left)?,
             _ if is_left => {
                 refuse!("in a LEFT JOIN, ON supports only equal keys, bounds on the times, and conditions on one side")
             }
@@ -385,7 +455,10 @@ impl Conditions {
         let Some((left, right)) = keys.filter(|(left, right)| !left.is_ambient() && !right.is_ambient()) else {
             return Ok(false);
         };
-        self.keys.iter_mut().zip(unify("=", vec![left, right])?.1).for_each(|(keys, key)| keys.push(key));
+        let keys = unify("=", vec![left, right])?.1;
+        // A key is computed before the join, and so must whatever guards it be.
+        self.guarded.retain(|it| !keys[it.side].may_fail);
+        self.keys.iter_mut().zip(keys).for_each(|(keys, key)| keys.push(key));
         Ok(true)
     }
 }

@@ -14,11 +14,12 @@ use crate::expression::{Scope, Typed};
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::Slot;
+use crate::succession::effects::Effect;
 use crate::syntax::{UNNAMED, WINDOWINGS};
 use crate::types::Type;
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{Expr, JoinType, LogicalPlan, Projection, Union};
-use relation::{Keeping, Relation};
+use relation::{Keeping, Redo, Relation};
 pub use statements::Compiler;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,9 @@ use windows::Windowing;
 
 /// A larger column is computed once, and not wherever it is named. Otherwise a chain of views could double it at each.
 const INLINED_SIZE_MAX: usize = 200;
+
+/// Begins the id of each slot of a union. The rest is its name, whatever it means.
+const UNION: &str = "union ";
 
 const UNGROUPED: &str =
     "HOP and SESSION are supported only with GROUP BY window_start, window_end, in the same statement";
@@ -83,10 +87,7 @@ impl Compiler {
                 }
                 let (mut relation, windowing) = self.lower(site, &filter.input)?;
                 for condition in conditions {
-                    let typed = Scope::typed(filter.input.schema(), &relation.columns, condition)?;
-                    refuse_pending(&typed)
-                        .and_then(|()| relation.filter(typed))
-                        .map_err(|refusal| refusal.near(condition))?;
+                    relation.filter_by(&site.scope, filter.input.schema(), condition)?;
                 }
                 return Ok((relation, windowing));
             }
@@ -147,7 +148,10 @@ impl Compiler {
         let wanted = Vec::from_iter(named.map(|(it, field)| (field.name().clone(), it.clone())));
         if !wanted.is_empty() {
             wanted.iter().try_for_each(|(_, it)| refuse_pending(it))?;
-            let slots = relation.settle_named(&site.scope, wanted, Keeping::All)?;
+            let slots = relation.settle_named(&site.scope, wanted.clone(), Keeping::All)?;
+            let defined = slots.iter().cloned().zip(wanted.into_iter().map(|(_, value)| value));
+            let large = defined.filter(|(slot, _)| relation.computed.contains(&slot.id));
+            relation.history.push(Redo::Columns(large.collect()));
             columns
                 .iter_mut()
                 .filter(|it| is_computed_now(it))
@@ -173,7 +177,7 @@ impl Compiler {
             let name =
                 if field.name().starts_with(UNNAMED) { format!("{UNNAMED}{index}") } else { field.name().clone() };
             let twin_count = slots.iter().filter(|it: &&Slot| *it.name == *name).count();
-            slots.push(Slot::new(&format!("union {name}{}", "'".repeat(twin_count)), &name, kind, meaning));
+            slots.push(Slot::new(&format!("{UNION}{name}{}", "'".repeat(twin_count)), &name, kind, meaning));
             times.extend(branches.iter().all(|it| it.is_time(&it.columns[index])).then_some(meaning));
         }
         for branch in &mut branches {
@@ -182,7 +186,9 @@ impl Compiler {
             branch.compute(&site.scope, Vec::new(), outputs.collect::<Result<_>>()?)?;
         }
         let inputs = branches.into_iter().map(|it| it.node).collect();
-        let node = Node::new(inputs, Vec::new(), |_, inputs| Flow(inputs.into_iter().flat_map(|it| it.0).collect()));
+        let node = Node::new(inputs, Vec::new(), Effect::default(), |_, inputs| {
+            Flow(inputs.into_iter().flat_map(|it| it.0).collect())
+        });
         Ok(Relation::of(node, slots, rows, times))
     }
 }

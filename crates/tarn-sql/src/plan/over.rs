@@ -11,6 +11,7 @@ use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::text::Key;
 use crate::rows::{Row, Slot};
+use crate::succession::effects::Effect;
 use crate::syntax::{UNNAMED, split_place};
 use datafusion_common::{DFSchema, ScalarValue};
 use datafusion_expr::expr::WindowFunction;
@@ -108,23 +109,30 @@ impl Compiler {
         let wanted = Vec::from_iter(order.keys.iter().chain(order.ties.iter().map(|it| &it.0)).cloned());
         let period = input.period(&order.keys);
         let mut keys = input.settle(&site.scope, &wanted, Keeping::All)?;
+        let ordered_by = Vec::from_iter(keys.iter().map(|it| it.id.clone()));
+        input.forget_computed();
         let ties =
             keys.split_off(order.keys.len()).into_iter().zip(&order.ties).map(|(slot, it)| (slot.tag, it.1, it.2));
         let (ties, order) = (Vec::from_iter(ties), order.meaning());
         let stage = self.claim(format!("{}.{name}", site.scope), Meaning::of("", [order, input.rows]));
         let kept = Kept::new(&stage, "each row, until the watermark passes it".to_owned(), order).holding(&input.slots);
-        input.node = Node::new(vec![input.node.clone()], vec![kept], move |builder, mut inputs| {
+        let sort = Some(stage.clone());
+        input.node = Node::new(vec![input.node.clone()], vec![kept], Effect::default(), move |builder, mut inputs| {
             let ties = ties.clone();
             let (sorted, late) = inputs.remove(0).key_by(&keys).sort_by_time(&stage, move |row| tie_of(row, &ties));
             builder.late(&stage, late);
             Flow::keyed(sorted)
         });
 
+        // A row that has waited since an earlier version must meet this one's conditions too.
+        input.redo(&site.scope)?;
+
         // A range releases rows of equal time in an order of its own.
         columns.sort_by_key(|it| (matches!(it.frame, Frame::Range(_)), it.alias.is_none()));
         let wanted = Vec::from_iter(columns.iter().filter_map(|it| it.call.needed().cloned()));
         let mut arguments = input.settle(&site.scope, &wanted, Keeping::All)?.into_iter();
         let (mut results, mut kept, mut stages) = (Vec::<(usize, Typed)>::new(), Vec::new(), Vec::new());
+        let mut effect = Effect::default();
         for Column { index, alias, call, frame } in columns {
             let meaning = Meaning::of(frame.definition(), [call.meaning, order, input.rows]);
             if let Some((_, same)) = results.iter().find(|it| it.1.meaning == meaning && alias.is_none()) {
@@ -138,10 +146,12 @@ impl Compiler {
             let slot = Slot::new(&format!("{stage} {meaning}"), &name, call.result, meaning);
             results.push((index, Typed::of_slot(&slot)));
             input.set_slots([&input.slots[..], std::slice::from_ref(&slot)].concat())?;
-            kept.push(Kept::new(&stage, frame.words(call.function, period), meaning));
-            stages.push(Stage { name: stage, aggregate: call.aggregate(&mut arguments, slot), frame, period });
+            kept.push(Kept { sort: sort.clone(), ..Kept::new(&stage, frame.words(call.function, period), meaning) });
+            let aggregate = call.aggregate(&mut arguments, slot);
+            effect.aggregates.push(aggregate.reading(&ordered_by));
+            stages.push(Stage { name: stage, aggregate, frame, period });
         }
-        input.node = Node::new(vec![input.node.clone()], kept, move |builder, mut inputs| {
+        input.node = Node::new(vec![input.node.clone()], kept, effect, move |builder, mut inputs| {
             Flow::keyed(stages.iter().fold(inputs.remove(0).into_keyed(), |stream, it| it.build(builder, stream)))
         });
         Ok(results)
@@ -269,7 +279,7 @@ impl Stage {
             return sorted.process_with_timers(name, move |row, count, cx| [own.count(row, count, cx)], forget);
         };
         let sharer = self.aggregate.clone();
-        let (totals, late) = sorted.rolling_with::<Total, Share>(name, [range], move |row| sharer.share(row));
+        let (totals, late) = sorted.rolling_of_sorted::<Total, Share>(name, range, move |row| sharer.share(row));
         builder.late(name, late);
         totals.try_map(&builder.name(name, "result"), move |Rolling { record, aggregates }, _| {
             Ok(record.with(own.aggregate.result.tag, own.aggregate.finish(&aggregates[0])?))

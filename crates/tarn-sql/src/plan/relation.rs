@@ -2,16 +2,22 @@
 //!
 //! Views, subqueries and `WHERE` add no stage. Their expressions are put in place of the names that refer to them, and are
 //! evaluated together where a value is needed. So a stage that holds rows holds the table's own columns, from which a later
-//! version of the job can compute whatever it likes.
+//! version of the job can compute whatever it likes. For the same reason, what had to be computed before such a stage is never
+//! read after it: the rows that wait there may be from a version that computed something else.
 
+use super::refuse_pending;
 use super::stream::{Node, each_branch};
 use crate::expression::program::{DROPPED_US, Program};
-use crate::expression::{Typed, functions};
+use crate::expression::{Scope, Typed, functions};
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::Slot;
+use crate::succession::effects::{Effect, Logic};
 use crate::syntax::UNNAMED;
 use crate::types::Type;
+use datafusion_common::DFSchema;
+use datafusion_expr::Expr;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +29,7 @@ pub struct Relation {
     /// The columns of the node's rows.
     pub slots: Vec<Slot>,
     /// Over the slots, as are the columns.
-    pub filters: Vec<Typed>,
+    pub filters: Vec<Condition>,
     pub columns: Vec<Typed>,
     /// Which rows it has.
     pub rows: Meaning,
@@ -33,6 +39,23 @@ pub struct Relation {
     pub periods: Vec<(Meaning, Duration)>,
     /// The bounds of the windows that the rows are results of, with how far each is after the event time.
     pub edges_us: Vec<(Meaning, i64)>,
+    /// The slots that have been computed from the others. A draw is not among them, since it cannot be made again.
+    pub computed: BTreeSet<Arc<str>>,
+    /// What has been done to the rows since their table, union, window or join, and is done again after they have waited.
+    pub history: Vec<Redo>,
+}
+
+#[derive(Clone)]
+pub enum Redo {
+    Filter(Condition),
+    /// Those that are too large to be put in place of their names.
+    Columns(Vec<(Slot, Typed)>),
+}
+
+#[derive(Clone)]
+pub struct Condition {
+    pub value: Typed,
+    logic: Logic,
 }
 
 /// Which of the rows' fields go on past [`Relation::settle`].
@@ -57,12 +80,51 @@ impl Relation {
             times,
             periods: Vec::new(),
             edges_us: Vec::new(),
+            computed: BTreeSet::new(),
+            history: Vec::new(),
         }
     }
 
     pub fn filter(&mut self, condition: Typed) -> Result<()> {
+        let value = condition.clone().condition()?;
         self.rows = Meaning::of("where", [self.rows, condition.meaning]);
-        self.filters.push(condition.condition()?);
+        self.filters.push(Condition { logic: Logic::of(&value), value });
+        Ok(())
+    }
+
+    /// The same for one that the author wrote, whose parts the next version may want to know.
+    pub fn filter_by(&mut self, scope: &str, schema: &DFSchema, condition: &Expr) -> Result<()> {
+        let typed = |expr: &Expr| Scope::typed(schema, &self.columns, expr);
+        let (value, logic) = (typed(condition)?, Logic::read(condition, &typed)?);
+        let is_ambient = value.is_ambient();
+        refuse_pending(&value).and_then(|()| self.filter(value)).map_err(|refusal| refusal.near(condition))?;
+        self.filters.last_mut().expect("it has just been added").logic = logic;
+        // Each reader would otherwise make a draw of its own.
+        if is_ambient { self.settle(scope, &[], Keeping::All).map(drop) } else { Ok(()) }
+    }
+
+    /// Drops what has been computed from the slots, since the rows are about to wait.
+    pub fn forget_computed(&mut self) {
+        let computed = std::mem::take(&mut self.computed);
+        self.slots.retain(|slot| !computed.contains(&slot.id));
+    }
+
+    /// Once the rows have waited: does its history again, as this version has it.
+    pub fn redo(&mut self, scope: &str) -> Result<()> {
+        for step in std::mem::take(&mut self.history) {
+            match step {
+                Redo::Filter(condition) => self.filters.push(condition),
+                Redo::Columns(mut columns) => {
+                    let mut known = BTreeSet::from_iter(self.slots.iter().map(|it| it.id.clone()));
+                    columns.retain(|(slot, _)| known.insert(slot.id.clone()));
+                    if !columns.is_empty() {
+                        self.compute(scope, self.slots.clone(), columns.clone())?;
+                        self.computed.extend(columns.iter().map(|(slot, _)| slot.id.clone()));
+                        self.history.push(Redo::Columns(columns));
+                    }
+                }
+            }
+        }
         Ok(())
     }
 
@@ -123,6 +185,7 @@ impl Relation {
             found.push(find(&id).unwrap_or_else(|| {
                 let meaning = if value.is_ambient() { Meaning::of(&id, []) } else { value.meaning };
                 let slot = Slot::new(&id, &name, value.kind, meaning);
+                self.computed.extend((!value.is_ambient()).then(|| slot.id.clone()));
                 outputs.push((slot.clone(), value));
                 slot
             }));
@@ -144,10 +207,18 @@ impl Relation {
             refuse!("an INTERVAL can only be added to a time, or taken from one");
         }
         let tags = (kept.len() < self.slots.len()).then(|| kept.iter().map(|it| it.tag).collect());
-        let program = Arc::new(Program::new(&self.slots, &self.filters, &outputs, tags)?);
-        let (scope, has_filters) = (scope.to_owned(), !std::mem::take(&mut self.filters).is_empty());
+        let filters = std::mem::take(&mut self.filters);
+        let conditions = Vec::from_iter(filters.iter().map(|it| it.value.clone()));
+        let program = Arc::new(Program::new(&self.slots, &conditions, &outputs, tags)?);
+        let (scope, has_filters) = (scope.to_owned(), !filters.is_empty());
+        let effect = Effect {
+            conditions: filters.iter().map(|it| it.logic.clone()).collect(),
+            columns: outputs.iter().map(|(slot, it)| (slot.id.clone(), it.expr.clone())).collect(),
+            ..Effect::default()
+        };
+        self.history.extend(filters.into_iter().filter(|it| !it.value.is_ambient()).map(Redo::Filter));
         self.set_slots(kept.into_iter().chain(outputs.into_iter().map(|(slot, _)| slot)).collect())?;
-        self.node = Node::new(vec![self.node.clone()], Vec::new(), move |builder, mut inputs| {
+        self.node = Node::new(vec![self.node.clone()], Vec::new(), effect, move |builder, mut inputs| {
             each_branch!(inputs.remove(0), |stream| {
                 let (program, name) = (program.clone(), builder.name(&scope, "select"));
                 let stream = stream.map_batch(&name, BatchSize::Step, move |rows, cx| program.run(rows, cx));

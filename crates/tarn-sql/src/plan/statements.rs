@@ -2,13 +2,16 @@
 
 use super::catalog::Catalog;
 use super::relation::{Keeping, Relation};
-use super::stream::{Branch, Builder, Flow, Kept, Node, Routes};
+use super::stream::{Branch, Builder, Flow, Kept, Node};
 use super::{Lowered, Site};
+use crate::expression::Typed;
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
 use crate::rows::debezium::Changes;
 use crate::rows::json::{Reader, Writer};
 use crate::rows::{Row, Slot, avro};
+use crate::succession::effects::Effect;
+use crate::succession::routes::Route;
 use crate::succession::{self, Discard, INSERT_INTO};
 use crate::syntax::Statement;
 use crate::syntax::table::Table;
@@ -39,8 +42,8 @@ pub struct Compiler {
     relations: BTreeMap<String, Relation>,
     /// Those of the present statement that have names.
     pub(super) subqueries: Vec<(LogicalPlan, Lowered)>,
-    /// The names of the stages that keep state.
-    stages: BTreeSet<String>,
+    /// The names of the stages that keep state, each with the one that it asked for.
+    stages: BTreeMap<String, String>,
     read_streams: BTreeSet<String>,
     inserts: Vec<Insert>,
     name: String,
@@ -54,6 +57,7 @@ struct Insert {
     node: Rc<Node>,
     /// One for each of the table's columns.
     slots: Vec<Slot>,
+    values: Vec<Typed>,
 }
 
 impl Compiler {
@@ -107,7 +111,7 @@ impl Compiler {
         self.dead_letters.iter().for_each(|stream| job.dead_letters(stream));
         let (kept, name_counts) = Default::default();
         let builder = Builder { job, late_rows: self.late_rows, kept, name_counts };
-        for Insert { table, node, slots } in &self.inserts {
+        for Insert { table, node, slots, .. } in &self.inserts {
             for branch in node.flow(&builder).0 {
                 match branch {
                     Branch::Unkeyed(stream) => write(&builder, stream, table, slots),
@@ -115,11 +119,15 @@ impl Compiler {
                 }
             }
         }
-        let kept = builder.kept.into_inner();
-        let mut outputs = BTreeMap::<String, Routes>::new();
-        for Insert { table, node, .. } in &self.inserts {
+        let mut kept = builder.kept.into_inner();
+        kept.iter_mut().for_each(|it| it.stem = self.stages.get(&it.stage).unwrap_or(&it.stage).clone());
+        let mut outputs = BTreeMap::<String, Vec<Route>>::new();
+        for Insert { table, node, slots, values } in &self.inserts {
             let output = table.postgres_table.as_ref().unwrap_or(&table.stream);
-            node.find_routes(&[], outputs.entry(format!("{INSERT_INTO}{output}")).or_default());
+            let names = table.columns.iter().map(|it| it.slot.name.to_ascii_lowercase());
+            let columns = Vec::from_iter(names.zip(slots.iter().zip(values)));
+            let routes = node.paths().into_iter().map(|path| Route::new(path, &columns));
+            outputs.entry(format!("{INSERT_INTO}{output}")).or_default().extend(routes);
         }
         succession::declare(&builder.job, &kept, outputs, self.discards);
         Ok((builder.job, kept))
@@ -151,10 +159,12 @@ impl Compiler {
     }
 
     /// A name for a stage that keeps state. If the author's names are not enough, what it means tells it from the others.
-    pub(super) fn claim(&mut self, mut name: String, meaning: Meaning) -> String {
-        while !self.stages.insert(name.clone()) {
+    pub(super) fn claim(&mut self, stem: String, meaning: Meaning) -> String {
+        let mut name = stem.clone();
+        while self.stages.contains_key(&name) {
             name = format!("{name}-{}", meaning.short());
         }
+        self.stages.insert(name.clone(), stem);
         name
     }
 
@@ -195,13 +205,14 @@ impl Compiler {
                 let key = Meaning::of("key", changes.key.iter().map(|it| it.slot.meaning));
                 let definition = Meaning::of("changes", columns.into_iter().chain([key, definition]));
                 let rows = Kept::new(&format!("{}-rows", table.name), "each row's key and text, for good".into(), key);
-                self.stages.insert(rows.stage.clone());
+                self.stages.insert(rows.stage.clone(), rows.stage.clone());
                 vec![Kept::new(&table.name, place, definition), Kept { goes_with: Some(table.name.clone()), ..rows }]
             }
         };
         let own = table.clone();
-        let node =
-            Node::new(Vec::new(), kept, move |builder, _| Flow(vec![Branch::Unkeyed(source(&builder.job, &own))]));
+        let node = Node::new(Vec::new(), kept, Effect::default(), move |builder, _| {
+            Flow(vec![Branch::Unkeyed(source(&builder.job, &own))])
+        });
         let times = Vec::from_iter(table.watermark.as_ref().map(|it| slots[it.column].meaning));
         let names = slots.iter().map(|it| it.name.to_ascii_lowercase()).collect();
         let mut relation =
@@ -249,7 +260,7 @@ impl Compiler {
             let value = match places.iter().position(|place| *place == index) {
                 Some(given) => relation.columns[given].clone(),
                 None if column.is_required => refuse!("column {name} must not be null, so list it"),
-                None => crate::expression::Typed::null(),
+                None => Typed::null(),
             };
             let is_written_time = matches!(kind, Type::Timestamp | Type::Date) && value.as_text().is_some();
             if value.kind.common(*kind).is_none() && !is_written_time {
@@ -260,8 +271,9 @@ impl Compiler {
             }
             wanted.push((name.to_string(), value.cast(*kind, false)?));
         }
+        let values = wanted.iter().map(|(_, value)| value.clone()).collect();
         let slots = relation.settle_named(&table.name, wanted, Keeping::Needed)?;
-        self.inserts.push(Insert { table, node: relation.node, slots });
+        self.inserts.push(Insert { table, node: relation.node, slots, values });
         self.refuse_loops()
     }
 }

@@ -3,22 +3,22 @@
 use crate::meaning::Meaning;
 use crate::rows::text::{Key, key_of};
 use crate::rows::{Row, Slot};
+use crate::succession::effects::{Effect, Hop, Path};
 use serde::{Deserialize, Serialize};
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use tarn::format::Json;
 use tarn::{Job, Stream};
 
 type Build = Box<dyn Fn(&Builder, Vec<Flow>) -> Flow>;
 
-/// The ways by which rows reach an output. Each has a source, and then the stages in which its rows wait.
-pub type Routes = Vec<Vec<String>>;
-
 pub struct Node {
     inputs: Vec<Rc<Node>>,
     /// Those of its stages that keep state.
     kept: Vec<Kept>,
+    effect: Arc<Effect>,
     build: Build,
     built: OnceCell<Flow>,
 }
@@ -35,10 +35,19 @@ pub struct Kept {
     pub holds_rows: bool,
     /// The stages before it that hold rows.
     pub after: BTreeSet<String>,
-    /// If it keeps the versions of a table, the sources that only fill that.
+    /// Whether it keeps the versions of a table, and the sources that only fill that.
+    pub has_table: bool,
     pub table_sources: BTreeSet<String>,
     /// The stage with which the engine discards it.
     pub goes_with: Option<String>,
+    /// The name that it would have if no stage before it in the file had taken that.
+    pub stem: String,
+    /// If it is a column with `OVER`, the sort before it.
+    pub sort: Option<String>,
+    /// What a refusal calls each field of its rows.
+    pub names: BTreeMap<String, Arc<str>>,
+    /// The meaning of each field of its rows whose id does not show that.
+    pub meanings: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,8 +101,11 @@ impl Kept {
     }
 
     /// Says that rows with these columns wait in it.
-    pub fn holding<'a>(mut self, slots: impl IntoIterator<Item = &'a Slot>) -> Kept {
-        self.terms.extend(slots.into_iter().map(|it| (Term::TypeOf(it.id.to_string()), it.kind.widened().to_string())));
+    pub fn holding(mut self, slots: &[Slot]) -> Kept {
+        self.names.extend(slots.iter().map(|it| (it.id.to_string(), it.name.clone())));
+        let of_unions = slots.iter().filter(|it| it.id.contains(super::UNION));
+        self.meanings.extend(of_unions.map(|it| (it.id.to_string(), it.meaning.short())));
+        self.terms.extend(slots.iter().map(|it| (Term::TypeOf(it.id.to_string()), it.kind.widened().to_string())));
         Kept { holds_rows: true, ..self }
     }
 }
@@ -103,6 +115,7 @@ impl Node {
     pub fn new(
         inputs: Vec<Rc<Node>>,
         mut kept: Vec<Kept>,
+        effect: Effect,
         build: impl Fn(&Builder, Vec<Flow>) -> Flow + 'static,
     ) -> Rc<Node> {
         let mut after = BTreeSet::new();
@@ -111,7 +124,7 @@ impl Node {
             stage.after = after.clone();
             after.extend(stage.holds_rows.then(|| stage.stage.clone()));
         }
-        Rc::new(Node { inputs, kept, build: Box::new(build), built: OnceCell::new() })
+        Rc::new(Node { inputs, kept, effect: Arc::new(effect), build: Box::new(build), built: OnceCell::new() })
     }
 
     fn find_holders(&self, found: &mut BTreeSet<String>) {
@@ -121,21 +134,25 @@ impl Node {
         }
     }
 
-    /// Adds each way by which rows come to its end, and then go on through the stages in `later`.
-    pub fn find_routes(&self, later: &[&str], found: &mut Routes) {
-        let is_source = self.inputs.is_empty();
-        let own = self.kept.iter().filter(|it| it.holds_rows || is_source).map(|it| &*it.stage);
-        let route = Vec::from_iter(own.chain(later.iter().copied()));
-        self.inputs.iter().for_each(|input| input.find_routes(&route, found));
-        if is_source {
-            found.push(route.into_iter().map(str::to_owned).collect());
+    /// Each way by which rows come to its end.
+    pub fn paths(&self) -> Vec<Path> {
+        let holder = self.kept.iter().find(|it| it.holds_rows).map(|it| it.stage.clone());
+        let mut paths = Vec::new();
+        for (input, node) in self.inputs.iter().enumerate() {
+            for mut path in node.paths() {
+                path.hops.push(Hop { effect: self.effect.clone(), input, holder: holder.clone() });
+                paths.push(path);
+            }
         }
+        paths.extend(self.inputs.is_empty().then(|| Path { source: self.kept[0].stage.clone(), hops: Vec::new() }));
+        paths
     }
 
-    pub fn sources(&self) -> BTreeSet<String> {
-        let mut routes = Routes::new();
-        self.find_routes(&[], &mut routes);
-        routes.into_iter().map(|mut route| route.swap_remove(0)).collect()
+    /// The sources of its rows, with or without those of the tables that they have been joined with.
+    pub fn sources(&self, with_tables: bool) -> BTreeSet<String> {
+        let is_of_table = |hop: &Hop| hop.effect.has_table && hop.input == 1;
+        let paths = self.paths().into_iter().filter(|path| with_tables || !path.hops.iter().any(is_of_table));
+        paths.map(|path| path.source).collect()
     }
 
     /// Builds it once, however many read it.

@@ -10,6 +10,7 @@ use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::text::Key;
 use crate::rows::{Row, Slot, Value, put};
+use crate::succession::effects::Effect;
 use crate::syntax::split_place;
 use crate::types::Type;
 use bytes::Bytes;
@@ -179,7 +180,7 @@ impl Compiler {
         };
         let rows = Meaning::of(definition, keys.iter().map(|it| it.meaning).chain([input.rows]));
         let stage = self.claim(format!("{}.windows", site.scope), rows);
-        let mut kept = Kept { holds_rows: true, ..Kept::new(&stage, words, rows) };
+        let mut kept = Kept::new(&stage, words, rows);
 
         // A late row is of little use without all its columns.
         let keeping = if self.late_rows.is_some() { Keeping::All } else { Keeping::NoMore };
@@ -212,6 +213,11 @@ impl Compiler {
             Vec::from_iter(key_slots.iter().chain(&bounds).chain(aggregates.iter().map(|it| &it.result)).cloned());
         slots.sort_by(|one, other| one.id.cmp(&other.id));
         slots.dedup_by(|one, other| one.id == other.id);
+        let effect = Effect {
+            keys: vec![key_slots.iter().map(|it| it.id.clone()).collect()],
+            aggregates: aggregates.iter().map(|it| it.reading(&[])).collect(),
+            ..Effect::default()
+        };
         let grouping = Grouping {
             keys: key_slots.iter().map(|it| it.tag).collect(),
             aggregates,
@@ -222,7 +228,7 @@ impl Compiler {
         if let Shape::Hopping { length, .. } = windowing.shape {
             edges_us.push((bounds[0].meaning, 1 - length.as_micros() as i64));
         }
-        let node = Node::new(vec![input.node], vec![kept], move |builder, mut inputs| {
+        let node = Node::new(vec![input.node], vec![kept.holding(&slots)], effect, move |builder, mut inputs| {
             let (keyed, folder, finisher) = (inputs.remove(0).key_by(&key_slots), grouping.clone(), grouping.clone());
             let fold = move |group: &mut Group, row: &Row| folder.fold(group, row);
             let (windows, late) = match windowing.shape {

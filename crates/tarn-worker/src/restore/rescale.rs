@@ -43,6 +43,7 @@ struct Heir {
     is_same_logic: bool,
     is_same_code: bool,
     stages: BTreeSet<String>,
+    renames: tarn_plan::program::Renames,
     stopping_point: Tick,
     repairs: Repairs,
     /// That of a lazy copy. Sifting goes on when its role has ended, and its reads must not fail then.
@@ -70,8 +71,9 @@ pub(crate) async fn inherit(
     let (restoring, mut lazy) = (process.stored_files.note_restore(), None);
     let id = first_id_since((at.instance, instance.generation), role.task);
     let work = async {
-        let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
-        let stages = process.job.program.heirs(&former)?;
+        let mut former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
+        let renames = process.job.program.rename(&mut former);
+        let stages = process.job.program.heirs_of_rows(&former)?;
         let is_same_logic = maker.is_some_and(|it| it.logic == process.job.build().version().logic)
             && former.version == process.job.plan.version
             && !is_import(&former);
@@ -87,6 +89,7 @@ pub(crate) async fn inherit(
             is_same_logic,
             is_same_code,
             stages,
+            renames,
             stopping_point: at.tick,
             repairs,
             part: Arc::default(),
@@ -269,6 +272,7 @@ impl Heir {
         let deal = move |put: Put<'_>| {
             let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
             let (version, heirs, its_meta) = (heir.former.version, &heir.stages, open_meta(&meta)?.stages);
+            let its_meta = stages.renamed(&its_meta, &heir.renames).map_err(stop_job)?;
             let (hints, is_same_code) = (&heir.former.terms.hints, heir.is_same_code);
             stages
                 .deal(Legacy { version, is_same_code, hints, heirs, meta: &its_meta, state: &mut state }, put)
@@ -287,7 +291,7 @@ impl Heir {
         mut types: Vec<Bytes>,
     ) -> Result<Inheritance, Halt> {
         let has_other_logic = self.has_other_logic();
-        let Heir { process, instance, role, former, is_same_code, stages: heirs, part: _part, .. } = self;
+        let Heir { process, instance, role, former, is_same_code, stages: heirs, renames, part: _part, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
         let start = setting.plan.vertices[setting.vertex.0].stages.first().and_then(|it| former.starts.get(it));
@@ -310,6 +314,7 @@ impl Heir {
                 types.clear();
                 continue;
             }
+            let its_meta = stages.renamed(&its_meta, &renames).map_err(stop_job)?;
             let its_meta = stages.with_types_of(&its_meta, &std::mem::take(&mut types), &heirs).map_err(stop_job)?;
             let (version, hints) = (former.version, &former.terms.hints);
             let heirs = if siblings.contains(&forebear.task) { &broadcast } else { &heirs };

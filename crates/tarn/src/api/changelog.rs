@@ -162,7 +162,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     fn meet<C: Data, J: 'static>(self, stage: &str, changes: Stream<C, J>) -> Stream<Either<T, C>, K> {
         assert!(Rc::ptr_eq(&self.graph, &changes.graph), "a join needs two streams of the same job");
         changes.load_before(&self);
-        let own_sources = &changes.sources() - &self.sources();
+        let own_sources = changes.sources_apart_from(&self);
         let shares_no_source = own_sources == changes.sources();
         let (graph, feeds) = (&mut *self.graph.borrow_mut(), changes.flow.feeds());
         let names = own_sources.iter().filter_map(|source| graph.vertices[source.0].stages().next());

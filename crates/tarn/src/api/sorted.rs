@@ -8,8 +8,8 @@ use crate::api::time::{Timed, micros};
 use crate::api::windowed::WithLate;
 use crate::encoding::Data;
 use crate::operators::rolling::{self, RollingAggregates};
-use crate::operators::sort::Sort;
-use crate::upgrade::succession::{EXTRACTS, STATE, WAITING};
+use crate::operators::sort::{Release, Sort};
+use crate::upgrade::succession::{EXTRACTS, ROLLING, STATE, WAITING};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -124,7 +124,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     /// call this again.
     ///
     /// Each value is added once and retracted once, however many a range holds. A key's state is freed when the
-    /// watermark has passed its last record by the longest range.
+    /// watermark has passed its last record by the longest range. A [discard](crate::Job::discard) of the stage takes only its
+    /// aggregates. The records that wait stay, if their type does.
     ///
     /// ```
     /// # use std::time::Duration;
@@ -177,23 +178,47 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         ranges: impl IntoIterator<Item = Duration>,
         value_of: impl Fn(&T) -> V + Send + Sync + 'static,
     ) -> WithLate<Rolling<T, A>, T, K> {
+        self.add_rolling(name, ranges, value_of, Release::ByContents)
+    }
+
+    /// For a compiler: [`rolling_with`](Self::rolling_with) on what a sort by the same key has released. It holds no record
+    /// between steps, so a later version may add, move or drop it.
+    #[doc(hidden)]
+    pub fn rolling_of_sorted<A: Accumulator<V>, V: Data>(
+        self,
+        name: &str,
+        range: Duration,
+        value_of: impl Fn(&T) -> V + Send + Sync + 'static,
+    ) -> WithLate<Rolling<T, A>, T, K> {
+        self.add_rolling(name, [range], value_of, Release::AtOnce)
+    }
+
+    fn add_rolling<A: Accumulator<V>, V: Data>(
+        self,
+        name: &str,
+        ranges: impl IntoIterator<Item = Duration>,
+        value_of: impl Fn(&T) -> V + Send + Sync + 'static,
+        release: Release,
+    ) -> WithLate<Rolling<T, A>, T, K> {
         let (ranges_us, value_of) = (Vec::from_iter(ranges.into_iter().map(micros)), Arc::new(value_of));
         self.graph.borrow_mut().note_type::<A>(name, STATE);
-        self.note_sort::<V>(name, format!("rolling aggregates over {ranges_us:?} us"));
+        let port = self.note_sort::<V>(name, format!("{ROLLING} {ranges_us:?} us"));
+        self.graph.borrow_mut().note_outliving(name, port);
         self.show_state(name, rolling::show::<A>);
         let mistake = ranges_us.is_empty().then(|| "there are no ranges, so give it one".to_owned());
         self.add_timed_stage(name, mistake, move |pipes, wiring| {
-            RollingAggregates::new(pipes, ranges_us.clone(), value_of.clone(), wiring)
+            RollingAggregates::new(pipes, ranges_us.clone(), value_of.clone(), release, wiring)
         })
     }
 
-    /// Each record waits with an `E`.
-    fn note_sort<E: Data>(&self, name: &str, kept: String) {
+    /// Each record waits with an `E`. Gives the port at which they come.
+    fn note_sort<E: Data>(&self, name: &str, kept: String) -> usize {
         let mut graph = self.graph.borrow_mut();
         graph.note_type::<T>(name, WAITING);
         graph.note_type::<E>(name, EXTRACTS);
-        let vertex = self.flow.place(&mut graph).port.vertex;
-        graph.vertices[vertex.0].sorts = true;
+        let port = self.flow.place(&mut graph).port;
+        graph.vertices[port.vertex.0].sorts = true;
         graph.note_state(name, kept);
+        port.number
     }
 }

@@ -62,7 +62,9 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ///
     /// A value is kept until it has been replaced for `history`, by the watermark. A record that is behind the watermark by no
     /// more than that is joined at once, and any other is late. A change that is behind the watermark is counted as late, and
-    /// holds only for the records that have not left yet.
+    /// holds only for the records that have not left yet. A key's records of one time keep their order.
+    ///
+    /// A [discard](crate::Job::discard) of the stage takes only its table. The records that wait stay, if their type does.
     ///
     /// ```
     /// # use std::time::Duration;
@@ -107,7 +109,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         join: impl Fn(T, Option<&V>) -> U + Send + Sync + 'static,
     ) -> WithLate<U, T, K> {
         let (mistake, own_sources) =
-            (table.lack_of_watermark().or(self.lack_of_watermark()), &table.sources() - &self.sources());
+            (table.lack_of_watermark().or(self.lack_of_watermark()), table.sources_apart_from(&self));
         let shares_no_source = own_sources == table.sources();
         self.show_state(name, as_of::show::<V>);
         let both = self.merge(table.key_by(|change| change.key.clone()));
@@ -121,8 +123,15 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
             Vec::from_iter(own_sources.iter().flat_map(|it| graph.vertices[it.0].stages().next().map(String::from)));
         graph.ports.table_sources.extend(shares_no_source.then(|| (name.to_owned(), names.clone())));
         graph.succession.changelogs.insert(name.to_owned(), names);
-        let vertex = both.flow.place(&mut graph).port.vertex;
-        graph.vertices[vertex.0].sorts = true;
+        let port = both.flow.place(&mut graph).port;
+        graph.vertices[port.vertex.0].sorts = true;
+        let Ok([records, changes]) =
+            <[_; 2]>::try_from(Vec::from_iter(graph.ports.links_into(port.number).map(|it| it.from)))
+        else {
+            unreachable!("a merge has two sides")
+        };
+        graph.ports.versions.insert(changes);
+        graph.note_outliving(name, records);
         drop(graph);
         let join = Arc::new(join);
         both.add_timed_stage(name, mistake, move |pipes, wiring| {

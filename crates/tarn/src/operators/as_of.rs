@@ -4,11 +4,11 @@
 //! wait: each goes straight to its place among its key's versions.
 
 use super::deadlines::Deadlines;
-use super::sort::{Batch, SUFFIX_BYTES, Sorter};
+use super::sort::{Batch, Release, SUFFIX_BYTES, Sorter};
 use super::timeline::{Neighbours, Timeline};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
-use super::{Bequest, Operator, Order, Pipes, Portion, Restore};
+use super::{Bequest, KeyCheck, Operator, Order, Pipes, Portion, Restore};
 use crate::api::temporal::Change;
 use crate::api::time::{Timed, time_of};
 use crate::collections::allowance::Allowance;
@@ -66,7 +66,7 @@ impl<T: Data + Timed, K, V: Data, U, F> JoinAsOf<T, K, V, U, F> {
         let (slot, horizon_us, floors, forgotten_us, purges, entry) = Default::default();
         let versions =
             Versions { slot, history_us, horizon_us, floors, forgotten_us, purges, keeper: Keeper::new(), entry };
-        JoinAsOf { pipes, join, sorter: Sorter::new(wiring), versions }
+        JoinAsOf { pipes, join, sorter: Sorter::new(wiring, Release::AsTheyCame), versions }
     }
 }
 
@@ -204,6 +204,10 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
         let (meta, purges, horizon_us, floors, forgotten_us): Meta = postcard::from_bytes(from.meta)?;
+        if from.is_discarded {
+            // The table is read again from its start, and its horizon must follow that.
+            return self.sorter.inherit(Bequest { meta, ..from }).map(|()| self.sorter.deadlines.forget_watermark());
+        }
         self.versions.forgotten_us = self.versions.forgotten_us.max(forgotten_us);
         let purges = Timers::restore(from.former_slot, Purpose::Purges, purges)?;
         self.versions.purges.inherit(purges, from.state, |_, key| from.portion.key(key))?;
@@ -213,6 +217,10 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
             }
         }
         self.sorter.inherit(Bequest { meta, ..from })
+    }
+
+    fn outliving_row(&self, _: &[u8], value: &[u8], check: KeyCheck<'_>) -> Result<Option<Vec<u8>>> {
+        self.sorter.renew(value, |_| (), check).map(Some)
     }
 
     fn suffix_bytes(&self) -> usize {
@@ -251,7 +259,7 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
 
     fn next_timer_us(&self) -> Option<u64> {
         let owes_purge = self.versions.purges.next_us().is_some_and(|due_us| due_us <= self.versions.horizon_us);
-        self.sorter.deadlines.next_timer_us().or(owes_purge.then_some(0))
+        self.sorter.next_timer_us().or(owes_purge.then_some(0))
     }
 }
 

@@ -100,6 +100,11 @@ pub(crate) trait Operator {
         Ok(())
     }
 
+    /// What becomes of a row in its slot if it is discarded and [keeps the records that wait](crate::upgrade::outliving).
+    fn outliving_row(&self, _row_key: &[u8], _value: &[u8], _check: KeyCheck<'_>) -> Result<Option<Vec<u8>>> {
+        unreachable!("nothing of it outlives a discard")
+    }
+
     /// Notes the keys that [`erase`](Self::erase) would find, apart from those with a value in their own rows. No step logs
     /// this, so it must change nothing.
     fn find(&self, _it: &mut Editing<'_>) -> Result<()> {
@@ -185,6 +190,9 @@ pub(crate) struct Pipes<T, U, V> {
     pub side: Rc<Pipe<V>>,
 }
 
+/// Fails if a stored record would now have another key.
+pub(crate) type KeyCheck<'a> = &'a dyn Fn(&dyn std::any::Any) -> Result<()>;
+
 /// What a stage picks up from.
 pub(crate) struct Restore<'a> {
     pub stage: &'a str,
@@ -203,6 +211,8 @@ pub(crate) struct Bequest<'a> {
     /// The heir's.
     pub slot: u8,
     pub had_lineage: bool,
+    /// If so, only the records that wait are wanted.
+    pub is_discarded: bool,
     pub former_portion: Portion,
     /// The heir's.
     pub portion: Portion,

@@ -4,10 +4,10 @@
 //! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
 //! ever scanned.
 
-use super::sort::{Batch, Peers, SUFFIX_BYTES, Sorter, Suffix, damaged, row_key, row_of};
+use super::sort::{Batch, Peers, Release, SUFFIX_BYTES, Sorter, Suffix, damaged, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
-use super::{Bequest, Operator, Order, Pipes, Restore};
+use super::{Bequest, KeyCheck, Operator, Order, Pipes, Restore};
 use crate::api::sorted::{Accumulator, Rolling};
 use crate::api::time::Timed;
 use crate::collections::allowance::Allowance;
@@ -35,6 +35,14 @@ const GUESSED_HEAD_BYTES_MAX: usize = 512;
 /// No record has so many peers.
 fn value_suffix(number: u64) -> Suffix {
     (number, u32::MAX)
+}
+
+fn is_head(row: &[u8]) -> bool {
+    row.ends_with(&row_key(&[], HEAD))
+}
+
+fn is_value(row: &[u8]) -> bool {
+    row.ends_with(&value_suffix(0).1.to_be_bytes())
 }
 
 pub(crate) struct RollingAggregates<T, V, A, F> {
@@ -80,10 +88,16 @@ impl<A: Default> Frame<A> {
 }
 
 impl<T: Data + Timed, V: Data, A, F> RollingAggregates<T, V, A, F> {
-    pub fn new(pipes: Pipes<T, Rolling<T, A>, T>, ranges_us: Vec<u64>, value_of: Arc<F>, wiring: &Wiring<'_>) -> Self {
+    pub fn new(
+        pipes: Pipes<T, Rolling<T, A>, T>,
+        ranges_us: Vec<u64>,
+        value_of: Arc<F>,
+        release: Release,
+        wiring: &Wiring<'_>,
+    ) -> Self {
         let (slot, purges, buffer, row_keys, types) = Default::default();
         let queues = Queues { slot, ranges_us, purges, buffer, row_keys, types };
-        RollingAggregates { pipes, value_of, sorter: Sorter::new(wiring), queues }
+        RollingAggregates { pipes, value_of, sorter: Sorter::new(wiring, release), queues }
     }
 }
 
@@ -271,9 +285,16 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
         let (meta, purges) = postcard::from_bytes(from.meta)?;
-        let purges = Timers::restore(from.former_slot, Purpose::Purges, purges)?;
-        self.queues.purges.inherit(purges, from.state, |_, key| from.portion.key(key))?;
+        if !from.is_discarded {
+            let purges = Timers::restore(from.former_slot, Purpose::Purges, purges)?;
+            self.queues.purges.inherit(purges, from.state, |_, key| from.portion.key(key))?;
+        }
         self.sorter.inherit(Bequest { meta, ..from })
+    }
+
+    fn outliving_row(&self, row_key: &[u8], value: &[u8], check: KeyCheck<'_>) -> Result<Option<Vec<u8>>> {
+        let waits = !is_head(row_key) && !is_value(row_key);
+        waits.then(|| self.sorter.renew(value, &*self.value_of, check)).transpose()
     }
 
     fn suffix_bytes(&self) -> usize {
@@ -281,9 +302,9 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
     }
 
     fn check_value(&self, row_key: &[u8], value: &[u8]) -> Result<()> {
-        if row_key.ends_with(&self::row_key(&[], HEAD)) {
+        if is_head(row_key) {
             Slot::check_record::<Head<A>>(value)
-        } else if row_key.ends_with(&value_suffix(0).1.to_be_bytes()) {
+        } else if is_value(row_key) {
             Slot::check_record::<(u64, V)>(value)
         } else {
             self.sorter.check(value)
@@ -312,7 +333,7 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
 
     fn next_timer_us(&self) -> Option<u64> {
         let owes_purge = self.queues.purges.next_us().is_some_and(|due_us| due_us <= self.sorter.deadlines.passed_us());
-        self.sorter.deadlines.next_timer_us().or(owes_purge.then_some(0))
+        self.sorter.next_timer_us().or(owes_purge.then_some(0))
     }
 }
 

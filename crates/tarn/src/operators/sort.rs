@@ -7,7 +7,7 @@
 
 use super::deadlines::Deadlines;
 use super::values::Slot;
-use super::{Bequest, ENGINE_SLOT, Operator, Order, Pipes, Restore};
+use super::{Bequest, ENGINE_SLOT, KeyCheck, Operator, Order, Pipes, Restore};
 use crate::api::time::{AHEAD_MAX, Timed, micros, time_of};
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, afresh, decode, encode_checked};
@@ -60,17 +60,29 @@ pub(super) fn damaged() -> Fault {
 pub(super) struct Sorter<T, E> {
     pub slot: u8,
     pub deadlines: Deadlines,
+    release: Release,
     /// Only if its own records reach a stage that goes by it. A task has one mark, for all its branches.
     holds_read_mark: bool,
     batch: Batch<T, E>,
     row_keys: Packed,
 }
 
+/// When records leave, and in which order a key's peers do.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Release {
+    /// Once the watermark has passed them, in an order that depends only on their contents: that of their encodings, or
+    /// for those with a hash map or set, whose encodings vary, that of their fingerprints.
+    ByContents,
+    /// At the same time, in the order in which they came.
+    AsTheyCame,
+    /// By their contents, in the step in which they come. They must come from a sort, which keeps peers together.
+    AtOnce,
+}
+
 /// Records that are released together.
 pub(super) struct Batch<T, E> {
     pub peers: Vec<Peers>,
-    /// Those of each set of peers in turn, in an order that depends only on their contents: that of their encodings, or
-    /// for those with a hash map or set, whose encodings vary, that of their fingerprints.
+    /// Those of each set of peers in turn.
     pub records: Vec<(Tag, T, E)>,
 }
 
@@ -94,10 +106,17 @@ struct Marks {
 type Header = (u32, Lineage);
 
 impl<T: Data + Timed, E: Data> Sorter<T, E> {
-    pub fn new(wiring: &Wiring<'_>) -> Self {
+    pub fn new(wiring: &Wiring<'_>, release: Release) -> Self {
         let batch = Batch { peers: Vec::new(), records: Vec::new() };
         let holds_read_mark = wiring.destinations.iter().any(|port| wiring.graph.ports.leads_to_mark_reader(*port));
-        Sorter { slot: 0, deadlines: Deadlines::default(), holds_read_mark, batch, row_keys: Packed::default() }
+        Sorter {
+            slot: 0,
+            deadlines: Deadlines::default(),
+            release,
+            holds_read_mark,
+            batch,
+            row_keys: Packed::default(),
+        }
     }
 
     /// Stores the step's records, and gives how many there were.
@@ -178,7 +197,12 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         admitted_count: usize,
         mut released: impl FnMut(&mut Step<'_>, &mut Batch<T, E>) -> Result<()>,
     ) -> Result<()> {
-        for timers in self.deadlines.advance(step, admitted_count)?.slices().chunks(BATCH_PEERS) {
+        let due = match self.release {
+            // Only a stage that waited for the watermark, as it did up to stored format 28, has records from earlier steps.
+            Release::AtOnce if admitted_count > 0 || step.timers_max(0) > 0 => self.deadlines.drain(step)?,
+            _ => self.deadlines.advance(step, admitted_count)?,
+        };
+        for timers in due.slices().chunks(BATCH_PEERS) {
             self.row_keys.clear();
             timers.iter().for_each(|timer| self.row_keys.push([timer, &0u32.to_be_bytes()]));
             let firsts = step.rows.resolve_all(&self.row_keys.slices())?.to_vec();
@@ -220,7 +244,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
             let ((noted_count, lineage), encoded) = postcard::take_from_bytes::<Header>(value)?;
             (number, count) = (number + 1, count.max(noted_count));
             let (decoded, tag): ((T, E), _) = (decode(encoded)?, Tag { rank: Rank::FIRST, key: key_id, lineage });
-            if count == 1 {
+            if count == 1 || self.release == Release::AsTheyCame {
                 self.batch.records.push((tag, decoded.0, decoded.1));
             } else {
                 let print = fingerprint::of(&decoded, Tolerance::Sent);
@@ -239,6 +263,23 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
     /// Fails if it could not read this row of a waiting record.
     pub fn check(&self, value: &[u8]) -> Result<()> {
         Slot::check_record::<(T, E)>(postcard::take_from_bytes::<Header>(value)?.1)
+    }
+
+    /// The row of a record that outlives its stage's other state. `extract` may be other code than it came under.
+    pub fn renew(&self, value: &[u8], extract: impl Fn(&T) -> E, check: KeyCheck<'_>) -> Result<Vec<u8>> {
+        let (header, encoded) = postcard::take_from_bytes::<Header>(value)?;
+        let ((record, _), mut row): ((T, E), _) = (decode(encoded)?, postcard::to_stdvec(&header)?);
+        check(&record)?;
+        encode_checked(&record, &mut row)?;
+        encode_checked(&extract(&record), &mut row).map(|()| row)
+    }
+
+    /// Asks for a step at once while records are due.
+    pub fn next_timer_us(&self) -> Option<u64> {
+        match self.release {
+            Release::AtOnce => self.deadlines.timers.next_us().map(|_| 0),
+            _ => self.deadlines.next_timer_us(),
+        }
     }
 
     /// Notes the keys that have a record waiting.
@@ -281,7 +322,7 @@ pub(crate) struct Sort<T, O, F> {
 
 impl<T: Data + Timed, O: Data, F> Sort<T, O, F> {
     pub fn new(pipes: Pipes<T, T, T>, tie_break: Arc<F>, wiring: &Wiring<'_>) -> Self {
-        Sort { pipes, tie_break, sorter: Sorter::new(wiring) }
+        Sort { pipes, tie_break, sorter: Sorter::new(wiring, Release::ByContents) }
     }
 }
 
@@ -343,7 +384,7 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
     }
 
     fn next_timer_us(&self) -> Option<u64> {
-        self.sorter.deadlines.next_timer_us()
+        self.sorter.next_timer_us()
     }
 }
 

@@ -539,7 +539,7 @@ where
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let Bequest { meta, state, former_slot, slot, had_lineage, former_portion, portion } = from;
+        let Bequest { meta, state, former_slot, slot, had_lineage, former_portion, portion, .. } = from;
         let ((timers, purges, deadlines, shapes), fired_us, forgotten) = read_meta(meta)?;
         let (memory, mut count) = (&mut self.memory, 0);
         memory.catalog.absorb(shapes)?;

@@ -30,7 +30,7 @@ use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_plan::edit::{EditError, EditRequest, Prepared};
 use tarn_plan::models::Model;
 use tarn_plan::outline::Outline;
-use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting, Terms};
+use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Renames, Stages, TaskSetting, Terms};
 use tarn_plan::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_plan::shape::Shape;
 use tarn_protocol::VertexId;
@@ -367,6 +367,9 @@ impl Program for Graph {
                 hints: self.succession.hints.clone(),
                 timers: self.processes.iter().filter(|it| it.1.processing_time).map(|it| it.0.clone()).collect(),
                 changelogs: self.succession.changelogs.clone(),
+                has_whole_changelogs: !self.succession.changelogs.is_empty(),
+                after_lookups: self.after_lookups(),
+                notes: self.succession.compiler.as_ref().map(|it| it.notes()),
                 histories_us: self.succession.histories_us.clone(),
                 models: self.models.iter().map(|model| model.name.clone()).collect(),
             },
@@ -381,7 +384,17 @@ impl Program for Graph {
     }
 
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
-        self.succession.heirs(former)
+        let former = self.succession.renamed(former);
+        let heirs = self.succession.heirs(&former)?;
+        self.check_lookups(&former, &heirs).map(|()| heirs)
+    }
+
+    fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
+        Ok(&self.heirs(former)? | &self.succession.outlived(&self.succession.renamed(former)))
+    }
+
+    fn rename(&self, former: &mut Plan) -> Renames {
+        self.succession.rename(former)
     }
 
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve> {

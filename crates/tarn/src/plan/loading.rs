@@ -134,6 +134,14 @@ impl<T: Data, K: 'static> Stream<T, K> {
         graph.backfill.tables.extend(names);
     }
 
+    /// The sources that fill this table, but for those whose records `stream` passes on. It passes on none of the tables that
+    /// it has met already.
+    pub(crate) fn sources_apart_from<U: Data, J: 'static>(&self, stream: &Stream<U, J>) -> BTreeSet<VertexId> {
+        let ports = &self.graph.borrow().ports;
+        let is_of_table = |port: &usize| ports.changelogs.contains(port) || ports.versions.contains(port);
+        &self.sources() - &ports.sources_of(&stream.flow.feeds(), is_of_table)
+    }
+
     pub(crate) fn sources(&self) -> BTreeSet<VertexId> {
         let (graph, feeds) = (self.graph.borrow(), self.flow.feeds());
         graph.sources().filter(|source| feeds.iter().any(|feed| graph.reaches(*source, feed.port.vertex))).collect()

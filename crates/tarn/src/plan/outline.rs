@@ -2,7 +2,7 @@
 
 use crate::plan::flow::Feed;
 use crate::plan::graph::{Graph, Port};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tarn_plan::outline::{Outline, Output};
 use tarn_protocol::VertexId;
 
@@ -29,6 +29,18 @@ impl StageLinks {
     pub fn feed_stage<T>(&mut self, feed: &Feed<T>, stage: &str) {
         let origins = self.origins(feed);
         add(self.inputs.entry(stage.to_owned()).or_default(), origins);
+    }
+
+    /// The stages and the streams that the records of `stage` go on to.
+    pub fn after<'a>(&'a self, stage: &'a str) -> (BTreeSet<&'a str>, BTreeSet<&'a str>) {
+        let (mut later, mut ahead) = (BTreeSet::new(), vec![stage]);
+        while let Some(earlier) = ahead.pop() {
+            let readers = self.inputs.iter().filter(|(_, inputs)| inputs.iter().any(|it| it == earlier));
+            ahead.extend(readers.map(|(reader, _)| &**reader).filter(|reader| later.insert(*reader)));
+        }
+        let fed = self.sinks.iter().filter(|(_, inputs)| inputs.iter().any(|it| it == stage || later.contains(&**it)));
+        let streams = fed.map(|((_, stream), _)| &**stream).collect();
+        (later, streams)
     }
 
     pub fn feed_sink<T>(&mut self, feed: &Feed<T>, stream: &str) {

@@ -18,6 +18,8 @@ pub(crate) struct Ports {
     pub stateful: BTreeSet<usize>,
     /// Those at which a stage takes a changelog.
     pub changelogs: BTreeSet<usize>,
+    /// Those at which an as-of join takes the changes of its table.
+    pub versions: BTreeSet<usize>,
     /// Those that a stage reads which goes by the watermark.
     pub timed_inputs: BTreeSet<usize>,
     /// Those that a stage reads, or a `reorder` writes, which goes by the read mark.
@@ -90,6 +92,12 @@ impl Ports {
             earlier.extend(earlier.contains(&link.to).then_some(link.from));
         }
         earlier
+    }
+
+    /// The `key_by`s from which records come to `port` as they are.
+    pub fn keys_of(&self, port: usize) -> Vec<AnyKeyOf> {
+        let earlier = self.unchanged_up_to(port);
+        self.links.iter().filter(|link| earlier.contains(&link.to)).filter_map(|link| link.key_of.clone()).collect()
     }
 
     /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.

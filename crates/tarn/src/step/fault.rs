@@ -40,6 +40,15 @@ impl Fault {
         if let Cause::Record(reason) = *self.0 { Fault::new(reason) } else { self }
     }
 
+    /// The same fault with more `words`, unless it is the disk's.
+    #[cold]
+    pub fn followed_by(mut self, words: &str) -> Fault {
+        if let Cause::Record(reason) | Cause::Job(reason) = &mut *self.0 {
+            reason.push_str(words);
+        }
+        self
+    }
+
     /// The failure of a task whose `stage` has met this fault.
     pub fn in_stage(self, stage: &str) -> Failure {
         match *self.0 {

@@ -9,13 +9,15 @@ use crate::format::Schemas;
 use crate::interpreter::{Interpreter, KeyType, Map, Occasion, StateCheck, within};
 use crate::operators::broadcast::slot_of_entry;
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
-use crate::step::fault::{Fault, blame};
+use crate::step::fault::{Fault, blame, catch};
+use crate::upgrade::outliving;
 use crate::upgrade::succession::Succession;
 use bytes::Bytes;
+use std::any::Any;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::partition_of;
-use tarn_plan::program::{Failure, Hints, Inheriting, Legacy, Plan};
+use tarn_plan::program::{Failure, Hints, Inheriting, Legacy, Plan, Renames};
 use tarn_plan::shape::Kind;
 use tarn_state::{Row, State};
 
@@ -30,6 +32,8 @@ struct Heir<'a> {
     operator: &'a RefCell<dyn Operator>,
     /// The version that wrote the slot's values.
     version: u32,
+    /// If so, it takes on only the records that wait.
+    is_discarded: bool,
     /// Whether the plan cannot vouch for its rows, so that each must be tried.
     is_opaque: bool,
     has_collections: bool,
@@ -107,6 +111,16 @@ impl Heir<'_> {
             _ => checking(check, || self.operator.borrow().check_value(key, value)).map(drop),
         }
     }
+
+    /// What a discarded stage keeps of one of the rows in its slot.
+    fn outliving_row(&self, own_key: &[u8], (key, slot, value): RawRow<'_>) -> Result<Option<Vec<u8>>, Fault> {
+        let check_key = |record: &dyn Any| self.succession.check_outliving(self.stage, record, own_key);
+        let kept = catch(|| self.operator.borrow().outliving_row(key, value, &check_key));
+        let checked = kept.and_then(|kept| {
+            kept.iter().try_for_each(|value| self.check_row(own_key, (key, slot, value))).map(|()| kept)
+        });
+        checked.map_err(outliving::with_remedy)
+    }
 }
 
 /// By the slot that they take on.
@@ -156,6 +170,20 @@ impl Inheriting for Task {
                     meta.parts.extend(with_catalog_of(own, &theirs)?.map(|part| (stage, part.into())));
                 }
             }
+            Ok([&postcard::to_stdvec(&meta)?, after].concat())
+        })
+    }
+
+    fn renamed(&self, meta: &[u8], renames: &Renames) -> Result<Vec<u8>, Failure> {
+        if renames.is_empty() {
+            return Ok(meta.to_vec());
+        }
+        blame(self.first_stage(), || {
+            let (mut meta, after): (Meta, _) = postcard::take_from_bytes(meta)?;
+            let name_of = |stage: String| renames.get(&stage).cloned().unwrap_or(stage);
+            meta.slots.rename(name_of);
+            meta.parts = meta.parts.into_iter().map(|(stage, part)| (name_of(stage), part)).collect();
+            meta.defaults = meta.defaults.into_iter().map(|(stage, default)| (name_of(stage), default)).collect();
             Ok([&postcard::to_stdvec(&meta)?, after].concat())
         })
     }
@@ -227,8 +255,8 @@ impl Task {
     /// Whether it can do without rewriting every row.
     fn may_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, meta: &[u8]) -> bool {
         // The rows of a stage that has gone must go with it, since no erasure could find a key in them later.
-        let stays =
-            |it: &str| it == Schemas::SLOT_OWNER || heirs.contains(it) && self.stage_names().any(|own| own == it);
+        let is_whole = |it: &str| heirs.contains(it) && !self.succession.discards(it, former.version);
+        let stays = |it: &str| it == Schemas::SLOT_OWNER || is_whole(it) && self.stage_names().any(|own| own == it);
         // Each stage needs one more slot at most, and so do the schemas.
         let fits = |meta: Meta| meta.slots.has_room_for(self.stage_count + 1) && meta.slots.all_owners(stays);
         !self.succession.rewrites_state_of(former) && postcard::from_bytes(meta).is_ok_and(fits)
@@ -256,8 +284,16 @@ impl Task {
                 former.check_rest(stage, succession, &self.key_types, || {
                     while !operator.load_slice(state)? {}
                     let slot = slot.unwrap_or_default();
-                    let bequest =
-                        Bequest { meta: rest, state, former_slot: slot, slot, had_lineage, former_portion, portion };
+                    let bequest = Bequest {
+                        meta: rest,
+                        state,
+                        former_slot: slot,
+                        slot,
+                        had_lineage,
+                        is_discarded: false,
+                        former_portion,
+                        portion,
+                    };
                     if rest.is_empty() { Ok(()) } else { operator.inherit(bequest) }
                 })
             })?;
@@ -357,7 +393,9 @@ impl Task {
         for (stage, mut operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
             let Some(meta) = parts.get(stage) else { continue };
             let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
-            let bequest = Bequest { meta, state: left, former_slot, slot, had_lineage, former_portion, portion };
+            let is_discarded = self.succession.discards(stage, version);
+            let bequest =
+                Bequest { meta, state: left, former_slot, slot, had_lineage, is_discarded, former_portion, portion };
             blame(stage, || former.check_rest(stage, &self.succession, &self.key_types, || operator.inherit(bequest)))?;
         }
 
@@ -378,6 +416,11 @@ impl Task {
         let own_slots = || self.slots.of(heir.stage).map(|(slot, _)| slot);
         let Some((first_slot, newest_slot)) = own_slots().next().zip(own_slots().last()) else { return Ok(()) };
         blame(heir.stage, || match slot {
+            ENGINE_SLOT if heir.is_discarded => Ok(()),
+            _ if heir.is_discarded => match heir.outliving_row(own_key, (key, slot, value))? {
+                Some(value) => filling.put((key, newest_slot, &value)),
+                None => Ok(()),
+            },
             ENGINE_SLOT => {
                 heir.check_row(own_key, (key, slot, value))?;
                 filling.put((&chain::renamed(key, first_slot), slot, value))
@@ -466,6 +509,7 @@ impl<'a> Heirs<'a> {
                     stage,
                     operator,
                     version,
+                    is_discarded: succession.discards(stage, former.version),
                     is_opaque,
                     has_collections,
                     suffix_bytes,

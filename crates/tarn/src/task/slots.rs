@@ -36,6 +36,10 @@ impl Slots {
         self.0.iter().all(|owner| owner.as_ref().is_some_and(|owner| is_kept(&owner.stage)))
     }
 
+    pub fn rename(&mut self, name_of: impl Fn(String) -> String) {
+        self.0.iter_mut().flatten().for_each(|owner| owner.stage = name_of(std::mem::take(&mut owner.stage)));
+    }
+
     pub fn claim(&mut self, stage: &str) -> Result<u8> {
         self.find(stage).map_or_else(|| self.add(stage), Ok)
     }

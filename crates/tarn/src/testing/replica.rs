@@ -111,13 +111,20 @@ impl Replicated {
     }
 
     /// Takes what the `former` job's tasks had for it at their last cut, and goes on as a new primary would.
-    pub fn inherit(&mut self, former: &Plan, tasks: &mut [Replicated], heirs: &BTreeSet<String>) -> Result<(), Error> {
+    pub fn inherit(
+        &mut self,
+        former: &Plan,
+        tasks: &mut [Replicated],
+        heirs: &BTreeSet<String>,
+        renames: &tarn_plan::program::Renames,
+    ) -> Result<(), Error> {
         let TaskSetting { plan, vertex, index, .. } = self.recipe.setting.clone();
         for forebear in plan.forebears(vertex, index, former, heirs) {
             let siblings = plan.siblings(forebear.task, former).into_iter();
             let others = Vec::from_iter(siblings.map(|task| tasks[task.index()].meta.clone().into()));
             let Replicated { recipe, changes, meta, .. } = &mut tasks[forebear.task.index()];
-            let meta = &self.primary.stages.with_types_of(meta, &others, heirs)?;
+            let meta =
+                &self.primary.stages.with_types_of(&self.primary.stages.renamed(meta, renames)?, &others, heirs)?;
             let mut state = recipe.standby(changes)?;
             let mut legacy = Legacy {
                 version: former.version,

@@ -2,6 +2,7 @@
 
 use super::TestRun;
 use crate::{Error, Job};
+use tarn_plan::program::Plan;
 
 impl TestRun {
     /// Processes all that was sent and stops, as `tarn stop` would, and goes on from there as `job`. The clock, the
@@ -9,7 +10,8 @@ impl TestRun {
     pub fn restart_as(mut self, job: Job, parallelism: u32) -> Result<TestRun, Error> {
         job.graph.borrow_mut().is_scrutinized = self.has_faults;
         let program = job.build()?;
-        let heirs = program.heirs(&self.plan)?;
+        let mut former = Plan::clone(&self.plan);
+        let (renames, heirs) = (program.rename(&mut former), program.heirs_of_rows(&former)?);
         self.step_until(|run| {
             let is_waiting = run.tasks.iter().any(|task| task.stages().awaits_answers() || task.stages().is_merging());
             !is_waiting && !run.inboxes.iter().any(|inbox| inbox.has_records())
@@ -18,7 +20,7 @@ impl TestRun {
 
         let mut next = TestRun::of(program, parallelism)?;
         for task in &mut next.tasks {
-            task.inherit(&self.plan, &mut self.tasks, &heirs)?;
+            task.inherit(&former, &mut self.tasks, &heirs, &renames)?;
         }
         // Offsets go on rising, so that no two messages look alike.
         let next_offset = self.partitions.iter().map(|partition| partition.next_offset).max().unwrap_or(0);

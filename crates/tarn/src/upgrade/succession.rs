@@ -2,14 +2,15 @@
 
 use crate::api::job::Job;
 use crate::collections::catalog;
+use crate::dead_letter::gaps::AnyKeyOf;
 use crate::encoding::{Data, Samples, check_stored_key, decode, encode_checked, shape_of_key, shape_with};
-use crate::interpreter::Interpreter;
+use crate::interpreter::{Compiler, Interpreter};
 use crate::step::fault::{Fault, Result};
 use crate::upgrade::defaults::DefaultState;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tarn_plan::program::{Declared, Hints, Plan, default_in};
+use tarn_plan::program::{Declared, Hints, IMPORT_OF, Plan, Renames, default_in};
 use tarn_plan::shape::{Kind, Node, Shape, unconfirmed};
 
 /// What `process` and its kin keep. Only this can be migrated.
@@ -17,6 +18,7 @@ pub(crate) const KEYED_VALUES: &str = "a value for each key";
 
 /// How the words for some other kinds of state begin.
 pub(crate) const WINDOWS: &str = "windows of";
+pub(crate) const ROLLING: &str = "rolling aggregates over";
 /// Ends the words for windows that have a merge function. Those can go on from the same windows without one.
 pub(crate) const IN_PANES: &str = ", as panes to be merged";
 pub(crate) const SESSIONS: &str = "sessions with a gap of";
@@ -64,8 +66,10 @@ pub(crate) struct Succession {
     pub hints: Hints,
     /// See [`Job::note_own_code`].
     pub own_code: Option<u32>,
-    /// See [`Job::vet_former`].
-    pub vet: Option<Vet>,
+    /// If the job was compiled from another language.
+    pub compiler: Option<Arc<dyn Compiler>>,
+    /// The stages whose waiting records [outlive a discard](super::outliving), each with the `key_by`s that those come from.
+    pub outliving: BTreeMap<String, Vec<AnyKeyOf>>,
     /// For each stage with features, how long each feature's history is kept.
     pub histories_us: BTreeMap<String, BTreeMap<String, u64>>,
     /// And what its features need of an earlier version.
@@ -99,7 +103,6 @@ struct Conversion {
     convert: Convert,
 }
 
-type Vet = Arc<dyn Fn(&Plan) -> Result<(), String> + Send + Sync>;
 type KeyCheck = fn(&[u8]) -> Result<()>;
 type Convert = Box<dyn Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync>;
 
@@ -165,6 +168,9 @@ impl Job {
 
     /// Says that whatever `stage` kept before version `since` is not wanted: its values and timers or, for a source, its
     /// place in the input. Without this, a job that has no use for some state refuses to start.
+    ///
+    /// The records that wait in `join_as_of` or `rolling` stay, if the stage keeps its name and their types. Those that wait in
+    /// any other stage are lost with it.
     pub fn discard(&self, stage: &str, since: u32) {
         let succession = &mut self.graph.borrow_mut().succession;
         let dependents = succession.dependents.iter().filter(|it| it.0 == stage).map(|it| it.1.clone());
@@ -356,8 +362,20 @@ impl Succession {
         })
     }
 
+    /// An import places rows by the savepoint's names, so its stages keep those.
+    pub fn rename(&self, former: &mut Plan) -> Renames {
+        let compiler = self.compiler.as_ref().filter(|_| !former.name.starts_with(IMPORT_OF));
+        compiler.map(|it| it.rename(former)).unwrap_or_default()
+    }
+
+    pub fn renamed(&self, former: &Plan) -> Plan {
+        let mut former = former.clone();
+        self.rename(&mut former);
+        former
+    }
+
     pub fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
-        self.vet.iter().try_for_each(|vet| vet(former))?;
+        self.compiler.iter().try_for_each(|it| it.vet(former))?;
         let can_go_back = !former.changes_state_since(self.version);
         if former.version > self.version && !(self.may_downgrade && can_go_back) {
             let or_else = if can_go_back { ", or go back with --downgrade" } else { "" };
@@ -433,6 +451,9 @@ impl Succession {
                 )
             });
         }
+        let loses_records = former.shape(stage, WAITING.0).is_some() && !self.would_outlive(stage, former);
+        let discard =
+            if loses_records { format!("{discard}, which gives up the records that wait there") } else { discard };
         if self.state.get(stage).is_none_or(|now| now != kept && now.strip_suffix(IN_PANES) != Some(kept)) {
             let now = self.state.get(stage).map(|now| format!("now keeps {now}"));
             let now = now.as_deref().unwrap_or("is gone, or keeps nothing now");
@@ -493,13 +514,16 @@ impl Succession {
     /// Checks that a stage could finish the records that waited in the lookup of its name.
     fn check_lookup(&self, stage: &str, former: &Plan) -> Result<(), String> {
         [KEY, WAITING.0, ANSWERS.0].into_iter().try_for_each(|what| {
-            let own = self.shapes.get(stage).and_then(|shapes| shapes.get(what));
-            let (own, stored) = own.zip(former.shape(stage, what)).ok_or("which is no lookup now")?;
-            let is_confirmed = self.confirms_layouts() && self.version > former.version;
-            let checked =
-                own.check_reads(stored).and_then(|()| if is_confirmed { Ok(()) } else { own.check_hidden(stored) });
+            let checked = self.check_shape(stage, what, former).ok_or("which is no lookup now")?;
             checked.map_err(|how| format!("and the type of {what} has changed: {how}"))
         })
+    }
+
+    /// Checks that a stage reads one thing as its namesake stored it, if both have that.
+    pub fn check_shape(&self, stage: &str, what: &str, former: &Plan) -> Option<Result<(), String>> {
+        let (own, stored) = self.shapes.get(stage)?.get(what).zip(former.shape(stage, what))?;
+        let is_confirmed = self.confirms_layouts() && self.version > former.version;
+        Some(own.check_reads(stored).and_then(|()| if is_confirmed { Ok(()) } else { own.check_hidden(stored) }))
     }
 
     /// Checks that no table gains a source that goes on from where it was.
@@ -510,7 +534,12 @@ impl Succession {
                 Some(fed_it) => (&fed_it[..], "never"),
                 None => continue,
             };
-            let Some(source) = sources.iter().find(|it| heirs.contains(*it) && !fed_it.contains(it)) else { continue };
+            let is_unnoted = |source: &String| {
+                !former.terms.has_whole_changelogs && heirs.contains(stage) && former.feeds(source, stage)
+            };
+            let is_missed =
+                |source: &&String| heirs.contains(*source) && !fed_it.contains(source) && !is_unnoted(source);
+            let Some(source) = sources.iter().find(is_missed) else { continue };
             let next = self.next_version(former);
             return Err(format!(
                 "stage \"{stage}\" would {lack} get what source \"{source}\" has read already; fill it from \
@@ -538,8 +567,11 @@ impl Succession {
         self.conversions(stage, after_version).next().is_some()
     }
 
-    fn discards(&self, stage: &str, after_version: u32) -> bool {
-        self.changes_to(stage, after_version).any(|change| change.conversion.is_none())
+    pub fn discards(&self, stage: &str, after_version: u32) -> bool {
+        let is_declared = |stage: &str| self.changes_to(stage, after_version).any(|it| it.conversion.is_none());
+        // A compiled join's table goes with its sources. Earlier releases kept it, so that is no change which they have missed.
+        let mut sources = self.changelogs.get(stage).filter(|_| self.compiler.is_some()).into_iter().flatten();
+        is_declared(stage) || sources.any(|source| is_declared(source))
     }
 
     /// One of a stage's values as it is now kept, given it as `version` kept it.

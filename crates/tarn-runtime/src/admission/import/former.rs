@@ -172,7 +172,9 @@ pub(super) async fn make_up(
         let vertex = plan.vertices.iter_mut().rfind(|vertex| vertex.stages[0] == *stage);
         vertex.ok_or_else(|| anyhow!("the savepoint has no source {stage:?}"))?.source = Some(stream.clone());
     }
-    Ok(Former { plan, heirs, afresh, news })
+    let mut with_rows = job.program.heirs_of_rows(&plan).map_err(|why| anyhow!(why))?;
+    with_rows.retain(|stage| heirs.contains(stage) || !is_imported(stage));
+    Ok(Former { plan, heirs: with_rows, afresh, news })
 }
 
 /// The source that has read `stream` in a backfill, if the job lacks it and reads that with a new one.

@@ -22,7 +22,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use tarn_connectors::ControlStore;
 use tarn_connectors::retry::{Backoff, persist};
-use tarn_plan::program::Plan;
+use tarn_plan::program::{IMPORT_OF, Plan};
 use tarn_plan::savepoint::{Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, Rows};
 use tarn_protocol::{Assignment, Epoch, JobPhase, Progress, Provenance, Record, Tick, wire};
 use tokio::io::AsyncWriteExt;
@@ -233,8 +233,6 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
 }
 
 /// How the name of a made-up job begins. The [`sources`] of its state follow.
-const IMPORT_OF: &str = "the import of ";
-
 fn sources(job: &Job) -> String {
     let start = &job.settings.start;
     let imports = start.imports.iter().map(|(table, files)| format!("{table}={files}"));
