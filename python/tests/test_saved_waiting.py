@@ -43,8 +43,8 @@ def expected(language: str) -> list[list[object]]:
     return rows + [["window", card, sum(range(card, PAYMENTS, 2))] for card in range(2)]
 
 
-def start(folder: Path, language: str, is_edited: bool = False, parallelism: int = 1) -> Launcher:
-    flags = ["--parallelism", str(parallelism), "--partitions", "1", "--silence", "2s", "--disk-reserve", "1MiB"]
+def start(folder: Path, language: str, is_edited: bool = False, parallelism: int = 1, *more: str) -> Launcher:
+    flags = ["--parallelism", str(parallelism), "--partitions", "1", "--silence", "2s", "--disk-reserve", "1MiB", *more]
     if language == "python":
         return Launcher(folder, JOBS / "waiting.py", *["--edited"] * is_edited, flags=flags)
     (folder / "job.sql").write_text(sql(is_edited))
@@ -66,12 +66,25 @@ def rows_of(job: Launcher, count: int) -> list[list[object]]:
     return [list(it.values()) if isinstance(it, dict) else it for it in job.values("o", count)]
 
 
-@pytest.mark.parametrize("is_edited", [False, True])
-@pytest.mark.parametrize("language", ["sql", "python"])
-def test_a_job_with_waiting_rows_goes_on(tmp_path: Path, language: str, is_edited: bool) -> None:
+@pytest.mark.parametrize(
+    ("language", "is_edited", "parallelism", "by_savepoint"),
+    [
+        ("sql", False, 1, False),
+        ("sql", False, 2, True),
+        ("sql", True, 1, False),
+        ("sql", True, 3, False),
+        ("python", False, 1, False),
+        ("python", False, 2, True),
+        ("python", True, 3, False),
+        ("python", True, 2, True),
+    ],
+)
+def test_a_job_with_waiting_rows_goes_on(
+    tmp_path: Path, language: str, is_edited: bool, parallelism: int, by_savepoint: bool
+) -> None:
     with tarfile.open(FIXTURES / f"28-{language}.tar.xz") as archive:
         archive.extractall(tmp_path)
-    with start(tmp_path, language, is_edited, parallelism=1 + is_edited) as job:
+    with start(tmp_path, language, is_edited, parallelism, *["--from", "savepoint"] * by_savepoint) as job:
         job.await_protection()
         job.send("t", *(timed(10 * it, id=it, card=it % 2) for it in range(SAVED_AT, PAYMENTS)))
         job.send("t", timed(9000, id=1000, card=0))
@@ -87,10 +100,10 @@ def save(folder: Path, language: str) -> None:
         job.send("t", *(timed(10 * it, id=it, card=it % 2) for it in range(SAVED_AT)))
         wait_for(lambda: ["level", 1, 5] in rows_of(job, 1))
         assert all(row[1] not in (3, 4) for row in rows_of(job, 1)), "the last two must wait"
-        job.tarn("stop")
+        job.tarn("savepoint", "--stop", str(folder / "savepoint"))
         job.process.wait()
     with tarfile.open(FIXTURES / f"28-{language}.tar.xz", "w:xz") as archive:
-        for path in sorted((folder / "tarn-data").iterdir()):
+        for path in [folder / "savepoint", *sorted((folder / "tarn-data").iterdir())]:
             if path.suffix != ".log":
                 archive.add(path, path.relative_to(folder))
 

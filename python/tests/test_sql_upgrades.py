@@ -50,7 +50,10 @@ def test_random_upgrades_agree_with_duckdb(first: int) -> None:
 def test_a_range_holds_no_row_when_a_steps_timers_end_inside_an_instant(rehearsal: Rehearsal) -> None:
     def job(*names: str) -> dict[str, Any]:
         columns = ", ".join(f"count(*) {FRAME.format(len(it))} AS {it}" for it in names)
-        return {"sql": f"{TABLES} INSERT INTO o SELECT id, a + bb FROM (SELECT id, {columns} FROM t);", "parallelism": 1}
+        return {
+            "sql": f"{TABLES} INSERT INTO o SELECT id, a + bb FROM (SELECT id, {columns} FROM t);",
+            "parallelism": 1,
+        }
 
     rows = [message("t", 0, id=it, card=it) for it in range(20)] + [message("t", 9, id=20, card=20)]
     orders = [{"start": job("a", "bb")}, {"limit_timers": 3}, {"send": rows}, {"restart": job("bb", "a")}, "end"]
@@ -86,7 +89,9 @@ def test_each_rule_keeps_its_own_state_wherever_it_stands(rehearsal: Rehearsal, 
     rules = {"a": rule("card = 0"), "b": rule("card = 1"), "c": rule("card = 2")}
     first, changed = (TABLES + "".join(rules[it] for it in names) for names in ["ab", second])
     changed += "" if "a" in second else advised(rehearsal, first, changed)
-    assert change(rehearsal, first, changed) == [(it, it // 2 + 1) for it in range(8) if it % 2 or "a" in second or not it]
+    assert change(rehearsal, first, changed) == [
+        (it, it // 2 + 1) for it in range(8) if it % 2 or "a" in second or not it
+    ]
 
 
 def test_a_row_that_has_waited_meets_the_new_condition_too(rehearsal: Rehearsal) -> None:

@@ -338,16 +338,19 @@ impl Plan {
         self.changes.contains(change) || change.since <= self.rewritten_in && change.since < self.version
     }
 
-    /// Whether stage `first` runs before stage `then` in one vertex, or in a vertex that leads to that of `then`.
-    pub fn feeds(&self, first: &str, then: &str) -> bool {
-        let mut reached = BTreeSet::new();
-        // An import's made-up job has a stage twice, and no edges.
-        self.vertices.iter().enumerate().any(|(id, vertex)| {
-            let is_fed = vertex.shape.upstreams.iter().any(|upstream| reached.contains(&upstream.0));
-            let mut later = vertex.stages.iter().skip_while(|stage| !is_fed && *stage != first).peekable();
-            reached.extend(later.peek().map(|_| id));
-            later.any(|stage| stage == then)
-        })
+    /// Whether the records of stage `first` may reach stage `then`. It is false only if they cannot.
+    pub fn may_feed(&self, first: &str, then: &str) -> bool {
+        // An import's made-up job has no edges, and the savepoint's vertices come last.
+        let place_of = |stage: &str| {
+            let mut vertices = self.vertices.iter().enumerate().rev();
+            vertices.find_map(|(id, vertex)| Some((id, vertex.stages.iter().position(|it| it == stage)?)))
+        };
+        let Some((from, to)) = place_of(first).zip(place_of(then)).filter(|(from, to)| from < to) else { return false };
+        let mut reached = BTreeSet::from([from.0]);
+        for (id, vertex) in self.vertices.iter().enumerate() {
+            reached.extend(vertex.shape.upstreams.iter().any(|it| reached.contains(&it.0)).then_some(id));
+        }
+        reached.contains(&to.0) || self.name.starts_with(IMPORT_OF)
     }
 
     /// One of [`shapes`](Plan::shapes).

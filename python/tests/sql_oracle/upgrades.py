@@ -26,7 +26,7 @@ PHASE_S, NEAR_S = 270, 110
 PHASES = 3
 # A table, a label and an id.
 Identity = tuple[str, str, int]
-Rows = dict[Identity, dict[str, int | None]]
+Rows = dict[Identity, dict[str, Any]]
 Message = tuple[int, str, dict[str, Any]]
 
 
@@ -44,7 +44,7 @@ def random_messages(random: Random) -> list[Message]:
     """Each with its second. Payments come in bursts of one time, so that a step's timers can end inside an instant."""
     messages: list[Message] = []
     for second in range(0, PHASES * PHASE_S, 3):
-        is_near = second > PHASE_S / 2 and PHASE_S - 45 <= second % PHASE_S or second % PHASE_S < 15
+        is_near = second > PHASE_S / 2 and second % PHASE_S >= PHASE_S - 45 or second % PHASE_S < 15
         for index in range(random.randint(2, 6) if is_near else random.randint(0, 1)):
             paid = {"id": 10 * second + index, "card": random.randrange(7), "shop": random.randrange(2)}
             paid |= {"cents": random.randint(1, 60), "fee": random.randint(1, 9)}
@@ -153,7 +153,9 @@ def faults(phases: list[Phase], answers: list[list[Rows]], outputs: dict[str, li
             # A new window lacks the rows that were read before it.
             is_partial = table in windows and not old_names
             for name, value in rows[0].items():
-                spans = [((least or {}).get(name, 0), whole[name]) for least, whole in bounds if name in (whole or {})]
+                spans = [
+                    ((least or {}).get(name, 0), whole[name]) for least, whole in bounds if whole and name in whole
+                ]
                 if value is None:
                     is_right = name not in old_names
                 else:

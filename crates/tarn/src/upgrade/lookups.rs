@@ -44,7 +44,7 @@ impl Graph {
                 }
                 // Up to stored format 28, only the order of its stages tells.
                 None => stages
-                    .find(|it| match former.feeds(lookup, it) {
+                    .find(|it| match former.may_feed(lookup, it) {
                         true => self.links.after(it).0.contains(&**lookup),
                         false => now.contains(&stage(it)),
                     })

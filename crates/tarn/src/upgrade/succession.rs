@@ -535,7 +535,7 @@ impl Succession {
                 None => continue,
             };
             let is_unnoted = |source: &String| {
-                !former.terms.has_whole_changelogs && heirs.contains(stage) && former.feeds(source, stage)
+                !former.terms.has_whole_changelogs && heirs.contains(stage) && former.may_feed(source, stage)
             };
             let is_missed =
                 |source: &&String| heirs.contains(*source) && !fed_it.contains(source) && !is_unnoted(source);
