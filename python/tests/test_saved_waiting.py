@@ -84,7 +84,7 @@ def test_a_job_with_waiting_rows_goes_on(
 ) -> None:
     with tarfile.open(FIXTURES / f"28-{language}.tar.xz") as archive:
         archive.extractall(tmp_path)
-    with start(tmp_path, language, is_edited, parallelism, *["--from", "savepoint"] * by_savepoint) as job:
+    with start(tmp_path, language, is_edited, parallelism, *["--from", "savepoint", "--yes"] * by_savepoint) as job:
         job.await_protection()
         job.send("t", *(timed(10 * it, id=it, card=it % 2) for it in range(SAVED_AT, PAYMENTS)))
         job.send("t", timed(9000, id=1000, card=0))
