@@ -822,3 +822,9 @@ Somebody who wrote none of them read every change to an existing test between th
 | The shadow in `test_beginnings.py`, whose key must differ | It is given `--allow-writes` | A shadow now makes no write without that |
 | The simulator's `--calling` | A released call is made at the end of a round in which the worker has its lease | So every seed checks that the lease comes back |
 | The audit's service and `check.writes` | The service answers 409 while it is at work, and each key's order is checked | Stricter |
+
+## Rows that wait through an upgrade
+
+| test | change | why |
+| --- | --- | --- |
+| `test_a_rule_can_be_added_in_front_of_another_with_the_same_names` | It has left the known issues, and is now a case of `test_each_rule_keeps_its_own_state_wherever_it_stands` | Stricter. It asked only for no refusal, and now for every row and count too |

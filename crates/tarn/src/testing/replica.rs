@@ -112,13 +112,20 @@ impl Replicated {
     }
 
     /// Takes what the `former` job's tasks had for it at their last cut, and goes on as a new primary would.
-    pub fn inherit(&mut self, former: &Plan, tasks: &mut [Replicated], heirs: &BTreeSet<String>) -> Result<(), Error> {
+    pub fn inherit(
+        &mut self,
+        former: &Plan,
+        tasks: &mut [Replicated],
+        heirs: &BTreeSet<String>,
+        renames: &tarn_plan::program::Renames,
+    ) -> Result<(), Error> {
         let TaskSetting { plan, vertex, index, .. } = self.recipe.setting.clone();
         for forebear in plan.forebears(vertex, index, former, heirs) {
             let siblings = plan.siblings(forebear.task, former).into_iter();
             let others = Vec::from_iter(siblings.map(|task| tasks[task.index()].meta.clone().into()));
             let Replicated { recipe, changes, meta, .. } = &mut tasks[forebear.task.index()];
-            let meta = &self.primary.stages.with_types_of(meta, &others, heirs)?;
+            let meta =
+                &self.primary.stages.with_types_of(&self.primary.stages.renamed(meta, renames)?, &others, heirs)?;
             let mut state = recipe.standby(changes)?;
             let mut legacy = Legacy {
                 version: former.version,
@@ -354,7 +361,7 @@ impl Primary {
             release_marks: &inbox.release_marks,
             came_after_us: Some(inbox.sent_us).filter(|sent_us| sent_us + micros(BEHIND_AFTER) <= clock_us),
             is_sampled,
-            timers_max: inbox.awaits_loading.then_some(0),
+            timers_max: inbox.awaits_loading.then_some(0).or(inbox.timers_max),
             ..StepInput::default()
         };
         self.output.written.clear();
