@@ -1,9 +1,11 @@
 import asyncio
 import enum
+import gc
 import json
 import sys
 import threading
 import time
+import weakref
 from decimal import Decimal
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -261,3 +263,33 @@ def test_a_service_that_exits_fails_only_its_own_call(tarn_run: Start) -> None:
         run.send("in", how)
         run.step_until("out", 1)
         assert run.take("out") == [str(tarn.TIMED_OUT) if how == "exit" else how]
+
+
+class Held:
+    """Stands for what a service's frame holds."""
+
+
+held: "weakref.WeakSet[Held]" = weakref.WeakSet()
+
+
+async def hang_with_buffer(_: int) -> None:
+    held.add(buffer := Held())
+    await asyncio.sleep(600, buffer)
+
+
+def buffering() -> tarn.Job:
+    job = tarn.Job("buffering")
+    numbers = job.source("in", int).key_by(str)
+    numbers.lookup(hang_with_buffer, ask=int, finish=lambda n, _: n, timeout=0.3, read_only=True).sink("out")
+    return job
+
+
+def test_a_call_that_has_timed_out_is_freed_without_the_collector(tarn_run: Start) -> None:
+    gc.disable()
+    try:
+        run = tarn_run(buffering, faults=False)
+        run.send("in", 1, 2, 3)
+        run.step_until("out", 3)
+        wait_for(lambda: not held)
+    finally:
+        gc.enable()

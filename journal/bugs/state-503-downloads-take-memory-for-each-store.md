@@ -1,0 +1,17 @@
+# state-503: with several checkpoint stores, a rollback's downloads take 64 MiB of memory for each store, outside the budget
+
+**This bug is open.** **Found by** a test of state that is larger than memory, at f3504233.
+
+**Promise.** guarantees.md: "A worker stays within its `memory` setting plus 128 MiB."
+
+**Trigger.** `--checkpoints` names eight stores, and a worker with eight tasks loses its disk. Its files have 6 to 10 MiB, and each connection gets 4 MiB a second.
+
+**Expected** at most 192 MiB with `--memory 64MiB`. **Got** 418 MiB, and 216 MiB with five stores.
+
+**Repeats.** 2 of 2 with eight stores (418 and 338 MiB). The control has one store: 68 MiB.
+
+**Cause.** crates/tarn-state/src/checkpoints/mod.rs:183 gives each store its own `downloads` semaphore of eight pieces of 8 MiB. `SpreadCheckpoints::with_upload_memory` shares the limit for uploads only.
+
+**The likely fix.** One limit in bytes for all of a worker's downloads, taken from its `memory`.
+
+**Test.** There is none yet.
