@@ -40,16 +40,17 @@ def until(condition: Callable[[], object]) -> None:
 
 
 class Job(Launcher):
-    """One worker with no standby, which no stall evicts."""
+    """One worker with no standby."""
 
     def __init__(self, folder: Path, code: str, *flags: str, tasks: int = 1) -> None:
-        settings = [f"--memory={MEMORY_MIB}MiB", f"--parallelism={tasks}", "--tolerate=0", "--silence=60s", *flags]
+        settings = [f"--memory={MEMORY_MIB}MiB", f"--parallelism={tasks}", "--tolerate=0", "--silence=5s", *flags]
         if code.lstrip().startswith("CREATE"):
             (folder / "job.sql").write_text(code)
             super().__init__(folder, flags=settings, program="job.sql", workers=1)
         else:
             super().__init__(folder, script(folder, code), flags=settings, workers=1)
-        until(lambda: self.status().get("state") == "running")
+        until(lambda: self.status().get("state") == "running" or self.process.poll() is not None)
+        assert self.process.poll() is None, self.log.read_text()
 
     def pour(self, stream: str, values: Iterable[object]) -> None:
         encoded = (json.dumps(value).encode() for value in values)
@@ -79,7 +80,8 @@ class Job(Launcher):
         """The worker's processor time until `stage` has had these too."""
 
         def handled() -> int:
-            return max(int(it["total"]["records"]) for it in self.status()["stages"] if it["stage"].startswith(stage))
+            totals = [it["total"] for it in self.status()["stages"] if it["stage"].startswith(stage)]
+            return max((int(it["records"]) for it in totals if it), default=0)
 
         def used_s() -> float:
             return sum(map(int, self.about_worker("stat").split()[13:15])) / os.sysconf("SC_CLK_TCK")
@@ -114,7 +116,7 @@ job = tarn.Job("scoring")
 model = job.model("0.txt", lambda path: int(path.read_text()), name="risk")
 def score(cases: list[int]) -> list[int]:
     sum(range(model.value))
-    return [len(cases)] * len(cases)
+    return [len(set(cases))] * len(cases)
 job.source("in", int).map_batch(score, size=256).sink("out")
 """
 
@@ -128,7 +130,7 @@ def test_batches_stay_large_after_a_heavier_model_is_set(tmp_path: Path) -> None
         until(lambda: job.count("out") == 1000)
         job.tarn("model", "set", "risk", str(tmp_path / "1.txt"))
         job.pour("in", range(50_000))
-        until(lambda: job.count("out") == 51_000 or job.values("out", 1000)[-100:] == [1] * 100)
+        until(lambda: job.count("out") == 51_000 or max(job.values("out", 1000)[-100:]) < 8)
         expect(job.count("out") == 51_000, True, symptom=False)
 
 
@@ -229,7 +231,7 @@ import resource
 resource.setrlimit(resource.RLIMIT_NOFILE, (512, 512))
 job = tarn.Job("scoring")
 risk = tarn.Http("http://127.0.0.1:{port}", int)
-job.source("in", int).key_by(lambda n: n).lookup(risk, ask=lambda n: tarn.Request.get(n), finish=lambda n, _: n).sink("out")
+job.source("in", int).key_by(lambda n: n).lookup(risk, name="risk", ask=lambda n: tarn.Request.get(n), finish=lambda n, _: n).sink("out")
 """
 
 
@@ -270,7 +272,7 @@ job.source("in", int).key_by(lambda n: n % 1000).process(score).sink("out")
 def test_a_slow_stage_has_no_minutes_of_work_queued_that_a_stop_would_wait_for(tmp_path: Path) -> None:
     with Job(tmp_path, SLOW) as job:
         job.pour("in", range(400_000))
-        until(lambda: job.count("out") > 2000)
+        until(lambda: job.count("out") > 2000 and job.status().get("records_read"))
         queued_s = (job.status()["records_read"] - job.count("out")) * 0.005
         expect("minutes" if queued_s > 60 else "seconds", "seconds", symptom="minutes")
 
