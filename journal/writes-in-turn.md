@@ -27,7 +27,7 @@ Earlier storms had missed them all, since their service ignored order and never 
 | A receipt showed another amount than the bank's | 7 |
 | The job stopped for a read that was no longer asked | 4 |
 
-It runs on the real clock, since Tokio's paused one is a feature that would build every dependency twice. So a seed fixes the story and not its timing, and the judge allows any timeout.
+The new code passes 1,500 seeds. The test runs on the real clock, since Tokio's paused one is a feature that would build every dependency twice. So a seed fixes the story and not its timing, and the judge allows any timeout.
 
 ## What renews the lease
 
@@ -55,7 +55,16 @@ A key's queue is on the event loop, beside the lanes, and a write's turn comes i
 - After a read or a timeout, the next write waits until that reply is settled. Otherwise a successor could make the earlier call again, after the write.
 - A limit on one key's open writes was weighed, to shorten a stop while the service is away. It would hold up the task's other keys at each burst, and one step can bring thousands of records past it. So `waiting_max` stays the only bound, and the status names the stage.
 
-COSTS
+A Python job under `tarn run` took this many seconds for a burst of writes, in three runs of each in turn, on three crowded cores. f3504233 was a release build, and the new code was at opt-level 1, so its figures are upper bounds.
+
+| keys | writes | the service takes | f3504233 | one open write |
+| --- | --- | --- | --- | --- |
+| 1 | 2,000 | no time | 0.13 to 0.21 | 4.8 to 5.4 |
+| 1 | 1,000 | 5 ms | 0.12 to 0.14 | 6.6 to 6.9 |
+| 100 | 10,000 | 5 ms | 0.64 to 0.74 | 1.2 to 1.6 |
+| 10,000 | 10,000 | 5 ms | 0.48 to 0.71 | 0.47 to 0.80 |
+
+So a key pays about 2 ms for each write beyond the round trip. A million reads in a `TestRun` took 4.12 billion instructions with the old lookups and 4.09 with the new, built alike. Kestrel itself was not timed.
 
 ## Any sink settles
 

@@ -60,7 +60,8 @@ impl<C> Turns<C> {
     /// Takes a call. It `is_first` if all earlier calls of its key have ended.
     #[inline]
     pub fn add(&mut self, key: &[u8], number: u64, call: C, may_write: bool, is_first: impl FnOnce() -> bool) {
-        if !may_write && !(self.has_open_writes() && self.queues.contains_key(key)) {
+        let must_wait = may_write || self.has_open_writes() && self.queues.contains_key(key);
+        if !must_wait {
             return self.due.push(call);
         }
         let queue = self.queues.entry(KeyBytes::from_slice(key)).or_default();
