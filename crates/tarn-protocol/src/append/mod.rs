@@ -365,3 +365,40 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         self.policy.without != Some(safeguard)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn where_a_stand_in_may_follow_only_a_bookmark_settles_a_tick() {
+        for may_be_stood_in_for in [false, true] {
+            let age = Duration::from_secs(60);
+            let policy = Policy { unrecorded_bytes: usize::MAX, floor_age: age, listed_idle: age, without: None };
+            let mut appender = Appender::<u8, u8, ()>::new(Time::ZERO, policy, Bookmark::default(), 0, false);
+            appender.may_be_stood_in_for = may_be_stood_in_for;
+            // The first order lists the partition, so the second needs no bookmark for its batch.
+            for frame in 0..2 {
+                let (tick, mut settled_by_batch) = (Tick { beat: frame + 1, ..Tick::ZERO }, false);
+                appender.begin_order(tick, 0);
+                appender.settle(tick);
+                appender.batch_for(0, Cursor { frame: frame.into(), message: 0 }, |()| true);
+                appender.end_order((frame + 1).into(), 1, false);
+                appender.poll(Time::ZERO);
+                while let Some(request) = appender.next_request() {
+                    match request {
+                        Request::Locate(_) => appender.on_located(Time::ZERO, 0, 0),
+                        Request::Bookmark(_) => appender.on_bookmarked(),
+                        _ => {
+                            let before = appender.settled();
+                            appender.on_written(Time::ZERO, 0, Some((frame + 1).into()));
+                            settled_by_batch = appender.settled() > before;
+                        }
+                    }
+                    appender.poll(Time::ZERO);
+                }
+                assert_eq!((appender.settled(), settled_by_batch), (tick, frame == 1 && !may_be_stood_in_for));
+            }
+        }
+    }
+}
