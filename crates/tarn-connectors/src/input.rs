@@ -177,6 +177,8 @@ pub struct Batch {
     pub(crate) leader_epoch: Option<i32>,
     /// Whether compaction has removed any of the offsets that it passes.
     pub(crate) has_gap: bool,
+    /// Where the partition ended when this was fetched, or 0 if the store does not say.
+    pub(crate) partition_end: u64,
     /// If a changelog's first load goes on after it: the epoch of a leader that has all of that so far.
     pub(crate) first_load_epoch: Option<i32>,
 }

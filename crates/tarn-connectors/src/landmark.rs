@@ -31,6 +31,17 @@ pub struct Landmark {
     pub(crate) retention_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) first_load: Option<FirstLoad>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) last_gap: Option<Gap>,
+}
+
+/// Where a reader has found that compaction had removed messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// They were all before this offset.
+    pub(crate) end: u64,
+    /// The end of the partition at that time. The messages that had replaced them are all before it.
+    pub(crate) partition_end: u64,
 }
 
 /// What has been read of a changelog that has never been read to its end.
@@ -48,6 +59,7 @@ pub enum StoredLandmark {
     WithoutEpoch(Option<Witness>),
     WithEpoch(i32, Option<Witness>),
     Whole(Option<i32>, Option<Witness>, bool, Option<u64>, Option<u64>, Option<FirstLoad>),
+    WithGap(Option<i32>, Option<Witness>, bool, Option<u64>, Option<u64>, Option<FirstLoad>, Gap),
 }
 
 impl Serialize for Landmark {
@@ -55,9 +67,14 @@ impl Serialize for Landmark {
         if serializer.is_human_readable() {
             return Landmark::serialize(self, serializer);
         }
-        let Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load } = *self;
-        StoredLandmark::Whole(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load)
-            .serialize(serializer)
+        let Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, last_gap } = *self;
+        let stored = match last_gap {
+            None => StoredLandmark::Whole(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load),
+            Some(gap) => {
+                StoredLandmark::WithGap(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, gap)
+            }
+        };
+        stored.serialize(serializer)
     }
 }
 
@@ -72,7 +89,10 @@ impl<'de> Deserialize<'de> for Landmark {
                 Landmark { leader_epoch: Some(epoch), witness, ..Landmark::default() }
             }
             StoredLandmark::Whole(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load) => {
-                Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load }
+                Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, last_gap: None }
+            }
+            StoredLandmark::WithGap(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, gap) => {
+                Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, last_gap: Some(gap) }
             }
         })
     }
@@ -117,6 +137,14 @@ impl Landmark {
         self.leader_epoch = batch.leader_epoch.or(self.leader_epoch);
         self.witness = index.checked_sub(1).map(|last| Witness::of(batch, last)).or(self.witness);
         self.follows_gap = batch.has_gap || self.follows_gap && index == 0;
+        if batch.has_gap {
+            self.last_gap = Some(Gap { end: batch.end(), partition_end: batch.partition_end.max(batch.end()) });
+        }
+    }
+
+    /// For a message that has been passed: the end of a gap, if this message may have replaced one in it.
+    pub fn gap_before(&self, offset: u64) -> Option<u64> {
+        self.last_gap.filter(|gap| offset < gap.partition_end).map(|gap| gap.end)
     }
 
     /// Takes a changelog to have been read to its end at this time, unless the landmark says when it was.
@@ -159,6 +187,9 @@ mod tests {
             assert_eq!(serde_json::from_value::<Landmark>(json).unwrap(), former);
 
             let later = Landmark { follows_gap: true, current_at_ms: Some(9), ..former };
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&later).unwrap()), Ok(later));
+            let later = Landmark { last_gap: Some(Gap { end: 290, partition_end: 400 }), ..later };
+            assert_eq!([399, 400].map(|offset| later.gap_before(offset)), [Some(290), None]);
             assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&later).unwrap()), Ok(later));
             assert_eq!(serde_json::from_str::<Landmark>(&serde_json::to_string(&later).unwrap()).unwrap(), later);
         }

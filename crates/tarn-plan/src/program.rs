@@ -525,6 +525,8 @@ pub struct Fetched<'a> {
     pub message: Message<'a>,
     /// Whether that is only its start, since it is [too large](tarn_connectors::MESSAGE_BYTES_MAX).
     pub is_truncated: bool,
+    /// If compaction may have removed the last message with its key unread, an offset before which that was.
+    pub gap_end: Option<u64>,
 }
 
 /// What a step makes. The runtime hands it over with every buffer empty.

@@ -58,7 +58,7 @@ impl<'a> LoggedRead<'a> {
         self.messages.iter().map(move |&LoggedMessage { offset, timestamp_ms, key, value, headers, is_truncated }| {
             let (is_tombstone, headers) = (value.is_none(), Headers::from_encoded(headers));
             let message = Message { key, value: value.unwrap_or_default(), is_tombstone, headers, timestamp_ms };
-            Fetched { partition, offset, message, is_truncated }
+            Fetched { partition, offset, message, is_truncated, gap_end: self.landmark.gap_before(offset) }
         })
     }
 }

@@ -253,10 +253,11 @@ struct Backlog {
     batches: VecDeque<(RecordBatch, bool)>,
     /// The first of them, while it is handed out in parts.
     large: Option<LargeBatch>,
+    partition_end: u64,
 }
 
 impl Backlog {
-    fn new(Fetched { buffer, batches, mut aborted, .. }: Fetched) -> Backlog {
+    fn new(Fetched { buffer, batches, mut aborted, partition_end, .. }: Fetched) -> Backlog {
         aborted.sort_by_key(|transaction| transaction.first_offset);
         let mut aborted = aborted.into_iter().peekable();
         // The producers that are between the start of an aborted transaction and its marker.
@@ -272,7 +273,7 @@ impl Backlog {
             let counts = batch.kind == Kind::Plain || is_committed;
             (batch, counts)
         };
-        Backlog { buffer, batches: batches.into_iter().map(judge).collect(), large: None }
+        Backlog { buffer, batches: batches.into_iter().map(judge).collect(), large: None, partition_end }
     }
 
     /// Hands out messages from `place` on, and moves it past them. They stay where they arrived, unless some batch is
@@ -296,7 +297,7 @@ impl Backlog {
         messages.skip_to(self.batches.drain(..taken).next_back().map_or(0, |(last, _)| last.offsets.end));
         messages.skip_to(place.offset);
         messages.has_gap = messages.len() as u64 + void < messages.end() - place.offset;
-        messages.leader_epoch = leader_epoch;
+        (messages.leader_epoch, messages.partition_end) = (leader_epoch, self.partition_end);
         *place = Place { offset: messages.end(), leader_epoch: leader_epoch.or(place.leader_epoch) };
         messages
     }

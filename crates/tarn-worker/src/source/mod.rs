@@ -498,6 +498,8 @@ impl Source {
                 offset,
                 message,
                 is_truncated,
+                // The reads of a compacted topic are logged, and get it from their landmarks.
+                gap_end: None,
             }));
         }
         messages

@@ -141,7 +141,7 @@ impl BackfillTask {
     fn message_of<'a>(&mut self, row: &'a [u8]) -> Fetched<'a> {
         self.next_offset += 1;
         let (partition, offset) = (self.partition, self.next_offset - 1);
-        Fetched { partition, offset, message: Message::new(None, row), is_truncated: false }
+        Fetched { partition, offset, message: Message::new(None, row), is_truncated: false, gap_end: None }
     }
 
     fn advance_to(&mut self, moment: Moment) -> Result<()> {

@@ -310,7 +310,7 @@ mod tests {
         job.source::<Vec<u8>>("read", "in", Raw).sink("out", Raw);
         let bench = Bench::of(job);
         let (mut state, mut output, message) = (bench.state(), StepOutput::default(), Message::new(None, value));
-        let messages = &[Fetched { partition: 0, offset: 0, message, is_truncated: false }];
+        let messages = &[Fetched { partition: 0, offset: 0, message, is_truncated: false, gap_end: None }];
         bench.task(0, &[], &mut state)?.run(StepInput { messages, limits, ..nothing() }, &mut state, &mut output)?;
         let mut frame = &output.sink[..];
         let Written { stream, message } = Written::take(&mut frame).unwrap();

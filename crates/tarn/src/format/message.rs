@@ -22,6 +22,8 @@ pub struct Message<'a> {
     pub partition: u32,
     /// Its place in that partition.
     pub offset: u64,
+    /// See [`Fetched::gap_end`](tarn_plan::program::Fetched::gap_end).
+    pub(crate) gap_end: Option<u64>,
 }
 
 impl<'a> Message<'a> {
@@ -42,7 +44,7 @@ impl<'a> Message<'a> {
     #[inline]
     pub(crate) fn at(partition: u32, offset: u64, stored: tarn_connectors::Message<'a>) -> Message<'a> {
         let tarn_connectors::Message { key, value, is_tombstone, headers, timestamp_ms } = stored;
-        Message { key, value, is_tombstone, headers, timestamp_ms, partition, offset }
+        Message { key, value, is_tombstone, headers, timestamp_ms, partition, offset, gap_end: None }
     }
 }
 

@@ -106,8 +106,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         });
         let show = dead_letter::shown;
         step.attempt_showing(arrivals, &mut (), show, undecoded, |step, (), tag, Arrival { stream, fetched }| {
-            let &Fetched { partition, offset, .. } = fetched;
-            let message = Message::at(partition, offset, fetched.message);
+            let &Fetched { partition, offset, gap_end, .. } = fetched;
+            let message = Message { gap_end, ..Message::at(partition, offset, fetched.message) };
             if step.wants_spot_check() && !fetched.is_truncated {
                 let (format, mut copy) = (self.format.clone(), Vec::new());
                 packed::append(&mut copy, fetched.message);
@@ -322,7 +322,7 @@ struct Arrival<'a> {
 
 impl Serialize for Arrival<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Fetched { partition, offset, message, is_truncated } = *self.fetched;
+        let Fetched { partition, offset, message, is_truncated, .. } = *self.fetched;
         let (stream, key, value) = (self.stream, message.key.map(shown), message.nullable_value().map(shown));
         let mut record =
             serde_json::json!({"stream": stream, "partition": partition, "offset": offset, "key": key, "value": value});

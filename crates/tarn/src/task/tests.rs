@@ -308,7 +308,7 @@ impl Pair {
     fn frame(&self, from: usize, value: &[u8]) -> (VertexId, Vec<u8>) {
         let (mut state, mut sent) = (self.bench.state(), StepOutput { channels: vec![vec![]], ..Default::default() });
         let message = tarn_connectors::Message::new(None, value);
-        let messages = &[Fetched { partition: 0, offset: 0, message, is_truncated: false }];
+        let messages = &[Fetched { partition: 0, offset: 0, message, is_truncated: false, gap_end: None }];
         let mut source = self.bench.task(from, &[], &mut state).unwrap();
         source.run(StepInput { messages, ..nothing() }, &mut state, &mut sent).unwrap();
         (VertexId(from), sent.channels.remove(0))

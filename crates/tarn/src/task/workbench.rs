@@ -62,7 +62,7 @@ impl Bench {
             (self.state(), StepOutput { channels: vec![Vec::new()], ..StepOutput::default() });
         let message = tarn_connectors::Message { timestamp_ms: Some(1), ..tarn_connectors::Message::new(None, value) };
         let input = StepInput {
-            messages: &[Fetched { partition: 0, offset: 0, message, is_truncated: false }],
+            messages: &[Fetched { partition: 0, offset: 0, message, is_truncated: false, gap_end: None }],
             origin,
             ..nothing()
         };

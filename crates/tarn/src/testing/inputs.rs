@@ -10,6 +10,9 @@ use tarn_protocol::{VertexId, Watermark};
 pub(super) struct Inbox {
     /// Each [packed](tarn_connectors::local::packed), with its offset.
     pub messages: Vec<(u64, Vec<u8>)>,
+    /// That of each of those.
+    #[serde(default)]
+    pub gap_end: Option<u64>,
     pub frames: Vec<(VertexId, Vec<u8>)>,
     pub share: Option<Share>,
     #[serde(with = "tarn_protocol::with_backlog")]

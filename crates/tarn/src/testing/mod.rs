@@ -156,6 +156,17 @@ impl TestRun {
     /// # Panics
     /// If the job does not read `stream`, or a header has the reserved name `tarn`.
     pub fn send_message(&mut self, stream: &str, message: &RawMessage) {
+        self.deliver(stream, message, None, None);
+    }
+
+    /// Like [`send_message`](Self::send_message), at a partition and an offset of the test's choice. `gap_end` is
+    /// [that](tarn_plan::program::Fetched::gap_end) of all the partition's messages in the next step.
+    #[doc(hidden)]
+    pub fn send_at(&mut self, stream: &str, message: &RawMessage, place: (u32, u64), gap_end: Option<u64>) {
+        self.deliver(stream, message, Some(place), gap_end);
+    }
+
+    fn deliver(&mut self, stream: &str, message: &RawMessage, place: Option<(u32, u64)>, gap_end: Option<u64>) {
         let (key, mut draft, mut bytes) = (message.key.as_deref(), Draft::default(), Vec::new());
         Raw.encode(message, &mut draft).unwrap_or_else(|error| panic!("{error}"));
         let timestamp_ms = message.timestamp_ms.or(Some(self.clock_us / 1000));
@@ -164,10 +175,13 @@ impl TestRun {
         let mut first_task = 0;
         for vertex in &self.plan.vertices {
             if vertex.source.as_deref() == Some(stream) {
-                let task = first_task + partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
-                let Partition { next_offset: offset, .. } = self.partitions[task as usize];
-                self.partitions[task as usize] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
-                self.inboxes[task as usize].messages.push((offset, bytes.clone()));
+                let of_key = partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
+                let task = (first_task + place.map_or(of_key, |(partition, _)| partition)) as usize;
+                let offset = place.map_or(self.partitions[task].next_offset, |(_, offset)| offset);
+                self.partitions[task] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
+                let inbox = &mut self.inboxes[task];
+                inbox.messages.push((offset, bytes.clone()));
+                inbox.gap_end = inbox.gap_end.max(gap_end);
             }
             first_task += vertex.shape.parallelism;
         }

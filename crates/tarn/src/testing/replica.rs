@@ -335,6 +335,7 @@ impl Primary {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
         let messages = inbox.messages.iter().map(|(offset, raw)| Fetched {
             is_truncated: false,
+            gap_end: inbox.gap_end,
             partition: self.partition,
             offset: *offset,
             message: packed::take(&mut &raw[..]).expect("the test run packed it"),

@@ -59,6 +59,8 @@ pub struct Fetched {
     pub has_open_transaction: bool,
     /// Whether the reader is to ask again without its leader epoch, of which compaction has left no trace.
     pub is_epoch_gone: bool,
+    /// The partition's high watermark.
+    pub partition_end: u64,
 }
 
 /// Where a scan stops.
@@ -549,7 +551,8 @@ fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Op
     let is_caught_up = batches.last().map_or(offset, |batch| batch.offsets.end) as i64 >= data.last_stable_offset;
     let has_open_transaction = data.high_watermark > data.last_stable_offset;
     let aborted = data.aborted_transactions.unwrap_or_default();
-    Ok(Some(Fetched { buffer, batches, aborted, is_caught_up, has_open_transaction, is_epoch_gone: false }))
+    let partition_end = data.high_watermark.try_into().unwrap_or(0);
+    Ok(Some(Fetched { buffer, batches, aborted, is_caught_up, has_open_transaction, is_epoch_gone: false, partition_end }))
 }
 
 fn end_of_unreadable(data: &PartitionData) -> Option<u64> {

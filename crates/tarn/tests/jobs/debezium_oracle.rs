@@ -1,0 +1,313 @@
+//! Random histories of a database, of Debezium and of Kafka. The job's table must end equal to the database's, unless the job
+//! stops for a reason that the manual gives. `TARN_HISTORIES=N` tries more of them.
+
+use crate::*;
+use fastrand::Rng;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, VecDeque};
+use tarn::Job;
+use tarn::format::{Debezium, Json, RawMessage};
+
+const KEYS: u8 = 5;
+const UNCHANGED: &str = "__debezium_unavailable_value";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Row {
+    level: u64,
+    notes: String,
+}
+
+type Table = BTreeMap<u8, Row>;
+
+/// What may happen in one history.
+#[derive(Clone, Copy, Debug)]
+struct Mix {
+    connector: &'static str,
+    /// Kafka Connect goes back to an earlier change.
+    repeats: bool,
+    /// An insert is logged while it waits for another transaction's deletion of its key.
+    races: bool,
+    /// Messages have only `ts_ms`, so commits share their times.
+    coarse_times: bool,
+    /// An update of a primary key gives a deletion and an insert that the job reads as one key's.
+    respelt_keys: bool,
+    snapshots: bool,
+    /// A snapshot shows commits that the connector has yet to write.
+    early_snapshots: bool,
+    truncations: bool,
+    compaction: bool,
+    clock_goes_back: bool,
+    log_starts_anew: bool,
+    /// The topic has two tables' changes.
+    routed: bool,
+    large_columns: bool,
+    partitions: u32,
+    adds_partition: bool,
+    /// The source is sent back to the start of its topic, to fill a new table.
+    reads_again: bool,
+}
+
+impl Mix {
+    fn draw(random: &mut Rng) -> Mix {
+        let connector = ["mysql", "sqlserver", "oracle"].get(random.usize(..8)).unwrap_or(&"postgresql");
+        let (partitions, odds) = (random.choice([1, 1, 2]).unwrap(), random.u8(2..6));
+        let mut maybe = || random.u8(..odds) == 0;
+        let (compaction, clock_goes_back, races) = (maybe(), maybe(), maybe() && *connector == "postgresql");
+        Mix {
+            connector,
+            repeats: maybe() || maybe(),
+            races,
+            coarse_times: maybe(),
+            respelt_keys: maybe(),
+            snapshots: maybe(),
+            early_snapshots: maybe(),
+            // Kafka takes no message without a key into a compacted topic.
+            truncations: maybe() && !compaction,
+            compaction,
+            // A new change that is earlier both by the clock and by the log cannot be told from a repeat.
+            clock_goes_back: clock_goes_back && !races,
+            log_starts_anew: maybe() && !clock_goes_back,
+            routed: maybe(),
+            large_columns: maybe(),
+            partitions,
+            adds_partition: maybe(),
+            reads_again: maybe(),
+        }
+    }
+
+    /// Whether each key's changes come in their order, and each repeat shows that it is one.
+    fn is_plain(self) -> bool {
+        let is_in_doubt = self.races || self.coarse_times || self.clock_goes_back || self.log_starts_anew;
+        let is_out_of_order = self.early_snapshots || self.adds_partition || self.truncations && self.partitions > 1;
+        let has_ties = self.connector != "postgresql";
+        !(self.repeats && (is_in_doubt || has_ties || self.compaction) || is_out_of_order || self.reads_again)
+    }
+
+    fn table_of(self, key: u8) -> &'static str {
+        if self.routed && key < 2 { "old" } else { "new" }
+    }
+}
+
+/// One change, with the table as it leaves it.
+struct Logged {
+    key: Option<u8>,
+    value: Value,
+    table: Table,
+}
+
+struct Database {
+    mix: Mix,
+    lsn: u64,
+    time_us: u64,
+    table: Table,
+    log: Vec<Logged>,
+    /// No repeat reaches back beyond this change, since the database was restored there.
+    restored_at: usize,
+}
+
+impl Database {
+    fn source(&self, table: &str, lsn: u64) -> Value {
+        // Oracle gives several changes one number.
+        let mut source = match self.mix.connector {
+            "postgresql" => json!({"lsn": lsn}),
+            "mysql" => json!({"server_id": 1, "file": format!("binlog.{:06}", lsn / 20), "pos": lsn % 20, "row": 0}),
+            "oracle" => json!({"commit_scn": (lsn / 4).to_string(), "scn": (lsn / 2).to_string()}),
+            _ => json!({"commit_lsn": format!("00000031:{:08x}:0003", lsn / 4), "change_lsn": format!("00000031:{lsn:08x}:0002")}),
+        };
+        (source["connector"], source["table"]) = (self.mix.connector.into(), table.into());
+        match self.mix.coarse_times {
+            true => source["ts_ms"] = (self.time_us / 1000).into(),
+            false => source["ts_us"] = self.time_us.into(),
+        }
+        source
+    }
+
+    fn log(&mut self, op: &str, key: u8, lsn: u64, notes: Option<&str>) {
+        let table = self.mix.table_of(key);
+        let level = self.log.len() as u64;
+        let after = match op {
+            "t" => (self.table.retain(|other, _| self.mix.table_of(*other) != table), Value::Null).1,
+            "d" => (self.table.remove(&key), Value::Null).1,
+            _ => {
+                let whole = notes.map_or_else(|| self.table[&key].notes.clone(), str::to_owned);
+                let may_leave_out = self.mix.large_columns && notes.is_none() && self.mix.connector == "postgresql";
+                let after = json!({"level": level, "notes": if may_leave_out { UNCHANGED } else { &whole }});
+                self.table.insert(key, Row { level, notes: whole });
+                after
+            }
+        };
+        let value = json!({"op": op, "after": after, "source": self.source(table, lsn)});
+        self.log.push(Logged { key: (op != "t").then_some(key), value, table: self.table.clone() });
+    }
+
+    fn next_lsn(&mut self) -> u64 {
+        self.lsn += 1;
+        self.lsn
+    }
+
+    fn run(mix: Mix, random: &mut Rng) -> Database {
+        let (table, log) = Default::default();
+        let mut it = Database { mix, lsn: 1000, time_us: 1_700_000_000_000_000, table, log, restored_at: 0 };
+        for _ in 0..random.u8(5..30) {
+            it.time_us += random.u64(1..900);
+            if mix.clock_goes_back && random.u8(..6) == 0 {
+                it.time_us -= random.u64(..5000);
+            }
+            if mix.log_starts_anew && it.restored_at == 0 && random.u8(..10) == 0 {
+                (it.lsn, it.time_us, it.restored_at) = (random.u64(990..=1000), it.time_us + 5000, it.log.len());
+            }
+            for _ in 0..random.u8(1..4) {
+                it.change(random);
+            }
+        }
+        it
+    }
+
+    fn change(&mut self, random: &mut Rng) {
+        let (key, lsn, notes) = (random.u8(..KEYS), self.next_lsn(), format!("n{}", self.log.len()));
+        match (self.table.contains_key(&key), random.u8(..20)) {
+            (_, 0) if self.mix.truncations => self.log("t", key, lsn, None),
+            (false, _) => self.log("c", key, lsn, Some(&notes)),
+            (true, 1..4) if self.mix.races => {
+                let [waiting, deletion] = [self.next_lsn(), self.next_lsn()];
+                self.log("u", key, lsn, None);
+                self.log("d", key, deletion, None);
+                self.time_us += 1;
+                self.log("c", key, waiting, Some(&notes));
+            }
+            (true, 4..7) if self.mix.respelt_keys => {
+                self.log("d", key, lsn, None);
+                self.log("c", key, lsn, Some(&notes));
+            }
+            (true, 7..12) => self.log("d", key, lsn, None),
+            (true, 12..15) => self.log("u", key, lsn, Some(&notes)),
+            (true, _) => self.log("u", key, lsn, None),
+        }
+    }
+}
+
+/// Each partition's messages, with their offsets.
+type Topic = Vec<VecDeque<(u64, RawMessage)>>;
+
+fn connect(database: &Database, random: &mut Rng) -> Topic {
+    let (mix, log) = (database.mix, &database.log);
+    let (mut topic, mut partitions) = (vec![VecDeque::new(); 3], mix.partitions);
+    let mut now_ms = 1_700_000_001_000;
+    let mut write = |key: Option<u8>, mut value: Value, random: &mut Rng| {
+        partitions = if mix.adds_partition && random.u8(..40) == 0 { 3 } else { partitions };
+        now_ms += 1;
+        let is_tombstone = value.is_null();
+        value.as_object_mut().into_iter().for_each(|it| _ = it.insert("ts_ms".into(), now_ms.into()));
+        let queue = &mut topic[(key.map_or(random.u32(..), u32::from) % partitions) as usize];
+        let key = key.map(|id| json!({"id": id}).to_string().into());
+        let value = if is_tombstone { Vec::new() } else { value.to_string().into() };
+        let message = RawMessage { key, value, is_tombstone, timestamp_ms: Some(now_ms), headers: Vec::new() };
+        queue.push_back((queue.len() as u64, message));
+    };
+    let (mut next, mut furthest, mut saved) = (0, 0, 0);
+    while let Some(Logged { key, value, .. }) = log.get(next) {
+        write(*key, value.clone(), random);
+        if value["op"] == "d" {
+            write(*key, Value::Null, random);
+        }
+        next += 1;
+        furthest = furthest.max(next);
+        saved = if next == database.restored_at || random.u8(..12) == 0 { next } else { saved };
+        if (mix.snapshots || mix.early_snapshots) && next == furthest && random.u8(..12) == 0 {
+            let shown = if mix.early_snapshots { random.usize(next..=log.len()) } else { next };
+            let time_us = database.time_us + 1_000_000;
+            for (key, row) in &log[shown - 1].table {
+                let (connector, table) = (mix.connector, mix.table_of(*key));
+                let source = json!({"connector": connector, "table": table, "ts_us": time_us, "snapshot": "incremental"});
+                write(Some(*key), json!({"op": "r", "after": row, "source": source}), random);
+            }
+        }
+        if mix.repeats && random.u8(..15) == 0 {
+            next = saved;
+        }
+    }
+    topic
+}
+
+/// Compacts what has yet to be read of a partition, up to some message. Gives the end of the gap, if that leaves one.
+fn compact(unread: &mut VecDeque<(u64, RawMessage)>, random: &mut Rng) -> Option<u64> {
+    let cleaned = Vec::from_iter(unread.drain(..random.usize(..=unread.len())));
+    let mut gap_end = None;
+    for (place, (offset, message)) in cleaned.iter().enumerate().rev() {
+        match cleaned[place + 1..].iter().any(|(_, later)| later.key == message.key) {
+            true => gap_end = gap_end.max(Some(offset + 1)),
+            false => unread.push_front((*offset, message.clone())),
+        }
+    }
+    gap_end
+}
+
+fn job() -> Job {
+    let job = Job::new("test");
+    job.debezium_source::<u8, Row>("table", "in", Debezium::json_without_schemas("").unwrap()).sink("out", Json);
+    job
+}
+
+/// Gives what the job has made of the topic.
+fn read(run: &mut TestRun, mut topic: Topic, mix: Mix, random: &mut Rng) -> Result<Vec<(u8, Option<Row>)>, tarn::Error> {
+    let mut gap_ends = [None; 3];
+    while let Some(partition) = random.choice(Vec::from_iter((0..3).filter(|it| !topic[*it].is_empty()))) {
+        let unread = &mut topic[partition];
+        if mix.compaction && random.u8(..4) == 0 {
+            gap_ends[partition] = gap_ends[partition].max(compact(unread, random));
+        }
+        for (offset, message) in unread.drain(..random.usize(1..=unread.len().min(20))) {
+            run.send_at("in", &message, (partition as u32, offset), gap_ends[partition]);
+        }
+        run.step()?;
+    }
+    Ok(take(run, "out"))
+}
+
+/// Gives whether the job has stopped, or else what is wrong.
+fn check(seed: u64) -> Result<bool, String> {
+    let random = &mut Rng::with_seed(seed);
+    let mix = Mix::draw(random);
+    let database = Database::run(mix, random);
+    let topic = connect(&database, random);
+    let mut follow = || {
+        let mut run = if seed.is_multiple_of(50) { TestRun::with_faults(job(), 3, seed) } else { TestRun::new(job(), 3) }?;
+        let changes = read(&mut run, topic.clone(), mix, random)?;
+        if mix.reads_again { read(&mut run.restart_as(job(), 3)?, topic.clone(), mix, random) } else { Ok(changes) }
+    };
+    let may_lack_last_row = mix.large_columns && (mix.compaction || !mix.is_plain());
+    let changes = match follow() {
+        Ok(changes) => changes,
+        Err(error) if may_lack_last_row && error.to_string().contains("REPLICA IDENTITY FULL") => return Ok(true),
+        Err(error) => return Err(format!("{mix:?}: {error}")),
+    };
+    for key in 0..KEYS {
+        let mut own = Vec::from_iter(changes.iter().filter(|it| it.0 == key).map(|it| it.1.as_ref()));
+        own.dedup();
+        let mut versions = database.log.iter().map(|it| it.table.get(&key));
+        if own.last().copied().flatten() != database.table.get(&key) {
+            return Err(format!("{mix:?}: key {key} should end as {:?}, but has had {own:?}", database.table.get(&key)));
+        }
+        if mix.is_plain() && !own.iter().all(|row| versions.any(|it| it == *row)) {
+            return Err(format!("{mix:?}: key {key} has gone back in {own:?}"));
+        }
+    }
+    Ok(false)
+}
+
+#[test]
+fn a_table_ends_equal_to_its_database_or_the_job_stops_and_says_why() {
+    let count = std::env::var("TARN_HISTORIES").map_or(200, |count| count.parse().unwrap());
+    let threads = std::thread::available_parallelism().unwrap().get();
+    let outcomes = std::thread::scope(|scope| {
+        let share = |first| move || Vec::from_iter((first as u64..count).step_by(threads).map(|seed| (seed, check(seed))));
+        let running = Vec::from_iter((0..threads).map(|first| scope.spawn(share(first))));
+        Vec::from_iter(running.into_iter().flat_map(|it| it.join().unwrap()))
+    });
+    let wrong = Vec::from_iter(outcomes.iter().filter_map(|(seed, it)| Some(format!("seed {seed}: {}", it.as_ref().err()?))));
+    let stops = outcomes.iter().filter(|(_, it)| *it == Ok(true)).count();
+    println!("of {count} histories, {} went wrong and {stops} stopped the job", wrong.len());
+    assert!(wrong.is_empty(), "{}", wrong[..wrong.len().min(5)].join("\n\n"));
+    assert!(stops * 5 < count as usize, "too few histories have come to their end");
+}
