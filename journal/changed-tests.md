@@ -812,3 +812,10 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_a_query_can_make_a_stages_history` | Stricter. It had pinned a wrong value |
 | `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
 | `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |
+
+## Debezium and tables
+
+| test | change | why |
+| --- | --- | --- |
+| `a_message_that_could_be_any_rows_stops_…` | Its truncation lacks a time, where it lacked an `lsn` | A truncation [needs no `lsn` now](bugs/reports-507-truncations-of-other-databases.md). The oracle checks those of three other databases |
+| `Topics` in `test_tombstones.py` | It has helpers for more topics | No test's steps or limits have changed |

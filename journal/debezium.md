@@ -41,7 +41,7 @@ JSON without schemas cannot be read safely by the job's type alone: `"1234"` is 
 
 ## Order
 
-Within a key, and between a truncation and any row, PostgreSQL's locks give the `lsn` the order of the commits. But a restored database starts its log anew, and a clock can be set back.
+The rules here [have since been replaced](debezium-order.md). They took it that within a key, and between a truncation and any row, PostgreSQL's locks give the `lsn` the order of the commits, which is not so for an insert that waits. Also, a restored database starts its log anew, and a clock can be set back.
 Going by either alone would then drop new changes in silence. So a change counts as old only if both its `lsn` and its time say so, and otherwise the order of arrival decides.
 A snapshot's row has the slot's `lsn`, which a transaction that it does not show may precede, so such a row never outranks a change.
 

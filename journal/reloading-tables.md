@@ -29,6 +29,8 @@ The first draft discarded always. That would have lost rows which the topic neve
 - An entry was set or erased by hand. Receipts do not outlast a reshaping, so an edit of a table now leaves a note beside the checkpoints. Edits under earlier releases left none, so a job that began under one is refused.
 - A stage lies between the source and the table, or the job has dead letters.
 - A partition no longer begins at offset 0, or the source starts elsewhere. Compaction alone leaves the first offset as it is.
+- Kafka compacts the topic by something other than the table's key: [the format takes that from the value](bugs/services-504-a-reload-dropped-rows.md), or [a key has been in two partitions or under two spellings](bugs/services-503-a-reload-brought-keys-back.md). A job that began before stored format 29 did not note those.
+- A Debezium source has filled in a large column, whose value the topic may have lost.
 - A worker of the stopped job is still up. The mark would make it exit, and a supervisor would then resume a job that was meant to stay stopped.
 
 **A wrong guess** was that stages without state, and dead letters, do no harm, and refusing them would leave few jobs that gain. A test by a second person had one key whose last message was filtered out, and one whose last was malformed.

@@ -18,6 +18,7 @@ from uuid import UUID
 import msgspec
 import pytest
 import tarn
+from known_issues import launch, script
 from support import JOBS, PROGRAMS, ROOT, SERVERS, Launcher, server, wait_for
 from tarn.testing import JobFailed, TestRun
 
@@ -398,6 +399,54 @@ def test_a_listed_column_may_be_in_any_case_or_yet_to_come_but_not_misspelt() ->
         pytest.raises(JobFailed, match="listed column `credt`"),
     ):
         run.step()
+
+
+def test_a_topic_that_is_read_again_fills_a_new_join(tmp_path: Path) -> None:
+    code = """
+job = tarn.Job("credits")
+table = job.source("in", tarn.Debezium(int, dict, columns=""))
+for name in {}:
+    job.source(name, int).key_by(lambda it: it).join_table(table, lambda _, row: row, name=name).sink(name + "-out")
+"""
+    change = {"key": '{"id": 7}', "value": {"op": "c", "after": {"n": 1}, "source": {"ts_ms": 1, "lsn": 1}}}
+    with launch(tmp_path, code.format(["first"]) + 'table.sink("seen")') as job:
+        job.await_protection()
+        job.tarn("send", "in", input=json.dumps(change))
+        job.values("seen", 1)
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
+        job.process.wait()
+    flags = ["--from=saved", "--yes", "--start-at=in=earliest"]
+    with launch(tmp_path, code.format(["first", "second"]) + 'table.sink("seen")', *flags) as job:
+        job.await_protection()
+        job.send("second", 7)
+        assert job.values("second-out", 1) == [{"n": 1}]
+
+
+def test_a_tombstone_from_after_a_backfill_deletes_unless_its_deletion_has_been_counted(tmp_path: Path) -> None:
+    code = """
+class Row(tarn.Record):
+    n: int
+job = tarn.Job("rows")
+job.source("in", tarn.Debezium(int, Row, columns=""), time="time_us").map(lambda it: [it.key, it.value]).sink("out")
+"""
+
+    sent_ms = int(datetime(2025, 1, 8, tzinfo=UTC).timestamp()) * 1000
+
+    def change(op: str, id: int, day: int) -> str:
+        source = {"ts_ms": int(datetime(2025, 1, day, tzinfo=UTC).timestamp()) * 1000, "lsn": day}
+        value = {"op": op, "after": {"n": day}, "source": source} if op else None
+        return json.dumps({"key": json.dumps({"id": id}), "value": value, "timestamp_ms": sent_ms}) + "\n"
+
+    # Key 7 was deleted and inserted again before the export. Of key 8's later deletion, only the tombstone is left.
+    changes = [("d", 7, 2), ("", 7, 2), ("c", 7, 3), ("", 8, 6), ("c", 9, 7)]
+    (tmp_path / "in.csv").write_text("id,n,timestamp\n7,3,2025-01-04T00:00:00Z\n8,1,2025-01-04T00:00:00Z\n")
+    flags = ["--input=in=in.csv", "--key=in=id", "--until=2025-01-05T00:00:00Z", "--save=warm"]
+    program = [PROGRAMS / "python", script(tmp_path, code)]
+    subprocess.run([PROGRAMS / "tarn", "backfill", *flags, "--", *program], cwd=tmp_path, check=True)
+    with launch(tmp_path, code, "--from=warm") as job:
+        job.await_protection()
+        job.tarn("send", "in", input="".join(change(*it) for it in changes))
+        assert job.values("out", 2) == [[8, None], [9, {"n": 7}]]
 
 
 def test_an_export_outlasts_an_older_truncation_in_its_topic(tmp_path: Path) -> None:

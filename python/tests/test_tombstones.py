@@ -2,12 +2,12 @@
 
 import json
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import expect, known_issue, launch, settled, stop
+from known_issues import expect, known_issue, launch, script, settled, stop
 from support import JOBS, PROGRAMS, SERVERS, Launcher, server, wait_for
 
 JOB = JOBS / "limits_of_cards.py"
@@ -18,10 +18,24 @@ EAGER = ["cleanup.policy=compact", "segment.ms=100", "min.cleanable.dirty.ratio=
 class Topics:
     def __init__(self, broker: str) -> None:
         self.broker, self.flag = broker, f"--kafka={broker}"
-        for topic, settings in {"limits": EAGER, "payments": []}.items():
-            create = [str(SERVERS), "tool", "TopicCommand", "--bootstrap-server", broker, "--create", "--topic", topic]
-            subprocess.run([*create, *(f"--config={it}" for it in settings)], check=True)
+        self.create("limits", *EAGER)
+        self.create("payments")
         self.kcat("-PZK:", "limits", "stolen:5000\nsound:100\n")
+
+    def tool(self, name: str, topic: str, *flags: str) -> None:
+        subprocess.run([SERVERS, "tool", name, "--bootstrap-server", self.broker, "--topic", topic, *flags], check=True)
+
+    def create(self, topic: str, *settings: str) -> None:
+        self.tool("TopicCommand", topic, "--create", *(f"--config={it}" for it in settings))
+
+    def compact(self, topic: str, line: str, until: Callable[[str], bool]) -> None:
+        """Writes the line again and again, until the topic's text is as wanted."""
+
+        def is_done() -> bool:
+            self.kcat("-PK|", topic, line)
+            return until("\n".join(self.kcat("-CeqK|", topic)))
+
+        wait_for(is_done)
 
     def kcat(self, flags: str, topic: str, lines: str = "") -> list[str]:
         command = ["kcat", "-b", self.broker, flags, "-t", topic]
@@ -152,6 +166,123 @@ def test_any_changelog_is_checked_unless_the_operator_vouches_for_it(tmp_path: P
         assert 'missed deletions in input "limits"' in wait_for(lambda: job.status().get("error"))
     with launch(tmp_path, code, topics.flag, "--kafka-option=trust.tombstones=true"):
         wait_for(lambda: topics.kcat("-Ceq", "out")[2:])
+
+
+def joining(format: str, more: str = "", table: str = "limits") -> str:
+    return f"""
+class Limit(tarn.Record):
+    limit: int | str
+job = tarn.Job("limits"{more})
+table = job.source("{table}", {format}, name="table")
+payments = job.source("payments", dict).key_by(lambda payment: payment["card"])
+payments.join_table(table, lambda it, row: [it["card"], getattr(row, "limit", row)], name="join").sink("out")
+"""
+
+
+DEBEZIUM = 'tarn.Debezium(str, Limit, columns="")'
+
+
+def change(card: str, limit: int | str, lsn: int) -> str:
+    value = {"op": "u", "after": {"limit": limit}, "source": {"ts_ms": 1_700_000_000_000 + lsn, "lsn": lsn}}
+    return f"{json.dumps({'card': card})}|{json.dumps(value)}\n"
+
+
+@pytest.mark.parametrize(
+    ("format", "writes", "obstacle"),
+    [
+        ("tuple[str, int | None]", ['ann|["stolen", 5000]'], "by the messages' keys"),
+        ("tarn.Changelog(str, int)", ['"stolen"|1', ' "stolen"|5000'], "two spellings"),
+        ("tarn.Changelog(str, int)", ['"stolen"|5000'], "has been given partitions"),
+        (DEBEZIUM, [change("stolen", 1, 1), " " + change("stolen", 5000, 2)], "two spellings"),
+        (DEBEZIUM, [change("stolen", 5000, 1)], ""),
+    ],
+    ids=["key-in-value", "spellings", "partitions", "debezium-spellings", "debezium"],
+)
+def test_a_table_is_loaded_again_only_if_kafka_compacts_it_by_its_own_keys(
+    tmp_path: Path, topics: Topics, format: str, writes: list[str], obstacle: str
+) -> None:
+    topics.create("table", *EAGER, "min.compaction.lag.ms=3600000")
+    topics.kcat("-PZK|", "table", "".join(it.rstrip() + "\n" for it in writes))
+    with launch(tmp_path, code := joining(format, table="table"), topics.flag) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == 5000
+        stop(job)
+    topics.tool("ConfigCommand", "table", "--alter", "--add-config=min.compaction.lag.ms=0")
+    card = "other" if obstacle else "stolen"
+    topics.kcat("-PZK|", "table", change(card, 1, 3) + json.dumps({"card": card}) + "|\n")
+    topics.compact("table", change("sound", 100, 4), lambda text: card not in text)
+    if "partitions" in obstacle:
+        topics.tool("TopicCommand", "table", "--alter", "--partitions=2")
+    with launch(tmp_path, code, topics.flag) as job:
+        why = settled(job)
+        assert obstacle in why if obstacle else [topics.limit_of("stolen"), topics.limit_of("sound")] == [None, 100]
+
+
+def test_a_stopped_job_waits_for_kafka_to_say_whether_it_has_missed_deletions(tmp_path: Path, topics: Topics) -> None:
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == 5000
+        stop(job)
+    topics.delete_without_trace()
+    subprocess.run([SERVERS, "kill", "kafka", "--dir", tmp_path], check=True)
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        wait_for(lambda: "whether a table has missed deletions" in job.log.read_text())
+        subprocess.run([SERVERS, "start", "kafka", "--dir", tmp_path], check=True)
+        job.await_protection()
+        assert topics.limit_of("stolen") is None
+
+
+def test_a_large_column_is_not_filled_in_across_a_gap(tmp_path: Path, topics: Topics) -> None:
+    topics.create("table", *EAGER[:-1])
+    topics.kcat("-PK|", "table", change("ann", "trusted", 1))
+    with launch(tmp_path, code := joining(DEBEZIUM, table="table"), topics.flag) as job:
+        job.await_protection()
+        assert topics.limit_of("ann") == "trusted"
+        stop(job)
+    topics.kcat("-PK|", "table", change("ann", "barred", 2) + change("ann", "__debezium_unavailable_value", 3))
+    topics.compact("table", change("sound", 100, 4), lambda text: "barred" not in text)
+    with launch(tmp_path, code, topics.flag) as job:
+        assert "may have compacted away the change" in wait_for(lambda: job.status().get("error"))
+
+
+def test_no_empty_table_is_filled_from_a_topic_that_has_lost_its_start_unless_the_code_names_that(
+    tmp_path: Path, topics: Topics
+) -> None:
+    topics.create("table")
+    topics.kcat("-PK|", "table", change("quiet", 1, 1) + change("busy", 2, 2))
+    discarding = (
+        joining(DEBEZIUM, ", version=1", "table") + 'job.discard("table", since=1); job.discard("join", since=1)'
+    )
+    with launch(tmp_path, code := joining(DEBEZIUM, table="table"), topics.flag) as job:
+        job.await_protection()
+        assert topics.limit_of("busy") == 2
+        (cut := tmp_path / "cut.json").write_text('{"partitions": [{"topic": "table", "partition": 0, "offset": 1}]}')
+        command = ["tool", "DeleteRecordsCommand", "--bootstrap-server", topics.broker, f"--offset-json-file={cut}"]
+        subprocess.run([SERVERS, *command], check=True)
+        (upgrade := tmp_path / "next").mkdir()
+        with pytest.raises(AssertionError, match="has lost all before offset 1"):
+            job.tarn("upgrade", "--", "python", str(script(upgrade, discarding)))
+        assert topics.limit_of("quiet") == 1
+        stop(job)
+    for folder, refused in [(tmp_path, discarding), (upgrade, code)]:
+        with launch(folder, refused, topics.flag) as job:
+            assert "has lost all before offset 1" in settled(job)
+    with launch(tmp_path, discarding.replace('name="table"', 'name="table", start="earliest"'), topics.flag) as job:
+        job.await_protection()
+        assert [topics.limit_of("quiet"), topics.limit_of("busy")] == [None, 2]
+
+
+def test_a_compacted_topic_of_debeziums_replaces_the_rows_of_a_backfill(tmp_path: Path, topics: Topics) -> None:
+    topics.create("table", *EAGER)
+    topics.kcat("-PK|", "table", change("sound", 100, 1))
+    (tmp_path / "table.csv").write_text("card,limit\nstolen,5000\nsound,100\n")
+    code = joining(DEBEZIUM, table="table").replace("int | str", "int")
+    flags = ["--input=table=table.csv", "--key=table=card", "--save=warm"]
+    program = [PROGRAMS / "python", script(tmp_path, code)]
+    subprocess.run([PROGRAMS / "tarn", "backfill", *flags, "--", *program], cwd=tmp_path, check=True)
+    with launch(tmp_path, code, topics.flag, "--from=warm") as job:
+        job.await_protection()
+        assert [topics.limit_of("stolen"), topics.limit_of("sound")] == [None, 100]
 
 
 @known_issue("only_updates")

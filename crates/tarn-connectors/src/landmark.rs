@@ -70,9 +70,15 @@ impl Serialize for Landmark {
         let Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, last_gap } = *self;
         let stored = match last_gap {
             None => StoredLandmark::Whole(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load),
-            Some(gap) => {
-                StoredLandmark::WithGap(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, gap)
-            }
+            Some(gap) => StoredLandmark::WithGap(
+                leader_epoch,
+                witness,
+                follows_gap,
+                current_at_ms,
+                retention_ms,
+                first_load,
+                gap,
+            ),
         };
         stored.serialize(serializer)
     }
@@ -91,9 +97,23 @@ impl<'de> Deserialize<'de> for Landmark {
             StoredLandmark::Whole(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load) => {
                 Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, last_gap: None }
             }
-            StoredLandmark::WithGap(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, gap) => {
-                Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load, last_gap: Some(gap) }
-            }
+            StoredLandmark::WithGap(
+                leader_epoch,
+                witness,
+                follows_gap,
+                current_at_ms,
+                retention_ms,
+                first_load,
+                gap,
+            ) => Landmark {
+                leader_epoch,
+                witness,
+                follows_gap,
+                current_at_ms,
+                retention_ms,
+                first_load,
+                last_gap: Some(gap),
+            },
         })
     }
 }

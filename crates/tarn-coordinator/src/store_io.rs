@@ -57,6 +57,7 @@ impl TidyingWarnings {
 /// a worker that met it would exit.
 pub(crate) async fn check_in(job: &Job) -> anyhow::Result<(Record, Option<Reload>)> {
     let record = await_vacancy(job).await?;
+    tarn_runtime::continuity::loads::vet_start(job, &record).await?;
     let reload = deletions::vet(job, &record).await?;
     Ok((record, reload))
 }

@@ -49,6 +49,12 @@ pub trait Program: Send + Sync {
     /// The tables and broadcast states that reading some sources from the start would fill completely, each with those sources.
     fn table_sources(&self) -> BTreeMap<String, Vec<String>>;
 
+    /// The stages that come with the source of this name. They start afresh whenever it and its tables do.
+    fn own_stages(&self, source: &str) -> Vec<String>;
+
+    /// What a table, or a source's own stage, has met that a compacted topic may not give back. `meta` is one task's.
+    fn find_reload_obstacle(&self, stage: &str, meta: &[u8]) -> Result<Option<&'static str>, String>;
+
     /// What the `tarn` command must know, beside the plan, in order to export or import the stages' state.
     fn describe_state(&self) -> serde_json::Value;
 
@@ -69,6 +75,9 @@ pub trait Program: Send + Sync {
 
     /// Where the source of this name starts, if it is new. It is no part of the plan, since it may change at any restart.
     fn starting_offsets(&self, stage: &str) -> StartingOffsets;
+
+    /// Whether the job's code gives those, and does not leave them to the default.
+    fn names_starting_offsets(&self, stage: &str) -> bool;
 
     /// The stages whose state the source of this name is read to its end for, before others start.
     fn loaded_from(&self, stage: &str) -> BTreeSet<String>;

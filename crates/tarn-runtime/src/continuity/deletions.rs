@@ -3,7 +3,7 @@
 //! Their sources would fail the job. But by then it could have joined records with the stale tables, and would no longer be at
 //! the stopping point, from which they can be [loaded again](super::reload).
 
-use super::input_check::sound_part;
+use super::input_check::{sort, sound_part};
 use super::reload::Reload;
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
@@ -11,15 +11,12 @@ use anyhow::{Result, anyhow};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use std::collections::BTreeMap;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, InputPosition, vet_changelog};
 use tarn_plan::program::Plan;
 use tarn_plan::task_meta::TaskMeta;
 use tarn_protocol::{Cause, Halt, Record, VertexId, meta_of_part};
-
-/// A store that is away must not keep a coordinator from starting.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Gives the tables to be loaded again, with their sources.
 pub async fn vet(job: &Job, record: &Record) -> Result<Option<Reload>, Refusal> {
@@ -28,8 +25,9 @@ pub async fn vet(job: &Job, record: &Record) -> Result<Option<Reload>, Refusal> 
     if !has_tables || !record.progress.phase.is_at_stopping_point() || is_recovering {
         return Ok(None);
     }
-    // Any other trouble is for the job to report.
-    let Ok(Ok((instance, former, stale))) = tokio::time::timeout(PATIENCE, find_stale(job, record)).await else {
+    // The job could not run without these stores either. Any trouble that waiting cannot mend is for the job to report.
+    let look = || async { find_stale(job, record).await.map_err(sort) };
+    let Ok((instance, former, stale)) = persist("see whether a table has missed deletions", look).await else {
         return Ok(None);
     };
     let Some(why) = stale.values().next() else { return Ok(None) };
@@ -39,7 +37,7 @@ pub async fn vet(job: &Job, record: &Record) -> Result<Option<Reload>, Refusal> 
         None => Ok(Some(reload)),
         Some(obstacle) => Err(Refusal(format!(
             "{why}. Tarn does not load the table again by itself, since {obstacle}. The job has not gone on. {}",
-            advice(job, &former, reload.stages())
+            advice(job, &former, reload.sources_and_tables())
         ))),
     }
 }
@@ -54,16 +52,32 @@ async fn find_stale(job: &Job, record: &Record) -> Result<(Instance, Plan, BTree
         if !table_sources.values().any(|sources| sources.contains(source)) || !heirs.contains(source) {
             continue;
         }
+        if instance.stores.input.identity(stream).await?.is_none() {
+            continue;
+        }
         let mut positions = BTreeMap::new();
-        for task in former.topology().tasks_of(VertexId(vertex)) {
-            let Some(part) = sound_part(&instance, task, record.progress.checkpoint).await? else { continue };
-            let mut meta: TaskMeta = postcard::from_bytes(&meta_of_part(&part).map_err(|why| anyhow!(why))?)?;
+        for mut meta in metas_of(&instance, record, &former, VertexId(vertex)).await? {
             meta.positions.values_mut().for_each(|at| at.landmark.assume_current_at(meta.clock_us / 1000));
             positions.extend(meta.positions);
         }
         stale.extend(find_missed(&instance, stream, &positions).await?.map(|why| (source.clone(), why)));
     }
     Ok((instance, former, stale))
+}
+
+/// Those of a vertex's tasks at the `former` job's stopping point.
+pub(super) async fn metas_of(
+    instance: &Instance,
+    record: &Record,
+    former: &Plan,
+    vertex: VertexId,
+) -> Result<Vec<TaskMeta>> {
+    let mut metas = Vec::new();
+    for task in former.topology().tasks_of(vertex) {
+        let Some(part) = sound_part(instance, task, record.progress.checkpoint).await? else { continue };
+        metas.push(postcard::from_bytes(&meta_of_part(&part).map_err(|why| anyhow!(why))?)?);
+    }
+    Ok(metas)
 }
 
 /// Why a source that went on from these `positions` may miss deletions. A quiet partition is slow to answer, so all are

@@ -5,4 +5,5 @@ mod earlier_output;
 pub mod ends;
 pub mod former_sinks;
 pub mod input_check;
+pub mod loads;
 pub mod reload;

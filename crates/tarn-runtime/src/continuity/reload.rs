@@ -4,10 +4,13 @@
 //! whoever goes on from it reshapes the job. To that, they are new stages: the tables start empty, their sources start from
 //! the oldest message, and the joins wait for the load. `journal/reloading-tables.md` has the reasons.
 
+use super::deletions::metas_of;
 use super::input_check::sort;
+use super::loads::find_lost_start;
 use crate::admission;
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
+use crate::starting_offsets::Starting;
 use crate::stored_record::{self, damaged};
 use serde_json::Value;
 use std::collections::BTreeSet;
@@ -17,12 +20,13 @@ use tarn_plan::program::{Plan, VERSIONS};
 use tarn_protocol::{CoordinatorId, JobPhase, Record, Tick, VertexId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Edits of tables have been [noted](note_edit) since this stored format.
-const NOTING_FORMAT: u32 = 27;
+/// Since this stored format, a job has noted all that a topic may not give back: [edits](note_edit), and what its tables have met.
+const NOTING_FORMAT: u32 = 29;
 
 /// Some tables with all their sources, and those sources with all their tables.
 pub struct Reload {
     sources: BTreeSet<String>,
+    own_stages: BTreeSet<String>,
     tables: BTreeSet<String>,
     stopping_point: Tick,
     why: String,
@@ -38,11 +42,21 @@ impl Reload {
             tables.insert(table);
             sources.extend(own);
         }
-        Reload { sources, tables, stopping_point: record.progress.checkpoint, why: why.to_owned() }
+        let own_stages = sources.iter().flat_map(|source| job.program.own_stages(source)).collect();
+        Reload { sources, own_stages, tables, stopping_point: record.progress.checkpoint, why: why.to_owned() }
     }
 
-    pub(super) fn stages(&self) -> impl Iterator<Item = &String> {
+    /// What the job's code would have to discard.
+    pub(super) fn sources_and_tables(&self) -> impl Iterator<Item = &String> {
         self.sources.iter().chain(&self.tables)
+    }
+
+    fn stages(&self) -> impl Iterator<Item = &String> {
+        self.sources_and_tables().chain(&self.own_stages)
+    }
+
+    fn has(&self, stage: &String) -> bool {
+        self.stages().any(|own| own == stage)
     }
 
     /// Why loading the tables again could lose rows or repeat output, if it could.
@@ -64,7 +78,9 @@ impl Reload {
             return Ok(Some("a key's last message may have become a dead letter".into()));
         }
         if record.assignment.first_format.is_some_and(|format| format < NOTING_FORMAT) {
-            return Ok(Some("the job began under a release that did not note which tables were edited by hand".into()));
+            return Ok(Some(
+                "the job began under a release that did not note whether a topic can rebuild its table".into(),
+            ));
         }
         if !record.assignment.provenance.imports.is_empty() {
             return Ok(Some("the job began from a savepoint or from files, whose rows the topic may lack".into()));
@@ -84,15 +100,55 @@ impl Reload {
             if job.program.is_timed_source(VertexId(id)) {
                 return Ok(Some(format!("no join waits for the load of a timed source, as that of {stream:?} is")));
             }
-            // Compaction leaves a partition's first offset as it is.
-            let is_whole = instance.stores.input.extent(stream).await?.offsets.iter().all(|held| held.start == 0);
+            if !job.program.reads_changelog(VertexId(id)) {
+                return Ok(Some(format!(
+                    "Kafka compacts topic {stream:?} by the messages' keys, which may not be the table's"
+                )));
+            }
+            let is_whole = find_lost_start(&*instance.stores.input, stream).await?.is_none();
             if !is_whole || job.program.starting_offsets(&vertex.stages[0]) != StartingOffsets::Earliest {
                 return Ok(Some(format!("it would not get all that was ever written to topic {stream:?}")));
             }
         }
+        if let Some(obstacle) = self.find_in_metas(job, instance, record, former).await.map_err(sort)? {
+            return Ok(Some(obstacle));
+        }
         // Tasks that have begun to reshape must all take on the same stages.
         let is_at_rest = record.progress.phase == JobPhase::Stopped && !admission::has_live_member(job, record).await;
         Ok((!is_at_rest).then(|| "the job has begun to start, or some of its workers have run since its stop".into()))
+    }
+
+    /// What the stopped tasks have noted.
+    async fn find_in_metas(
+        &self,
+        job: &Job,
+        instance: &Instance,
+        record: &Record,
+        former: &Plan,
+    ) -> anyhow::Result<Option<String>> {
+        let vertices = former.vertices.iter().enumerate();
+        for (id, vertex) in vertices.filter(|(_, vertex)| vertex.stages.iter().any(|stage| self.has(stage))) {
+            let metas = metas_of(instance, record, former, VertexId(id)).await?;
+            // A key may have been deleted in its new partition while the job was stopped, and its value stays in the old.
+            if let Some((stream, meta)) = vertex.source.as_ref().zip(metas.first()) {
+                let first = Starting::first_partitions(job, instance, vertex, meta.began).await?;
+                let count = instance.stores.input.partitions(stream).await?;
+                if first.is_some_and(|first| first < count) {
+                    return Ok(Some(format!(
+                        "topic {stream:?} has been given partitions, and Kafka compacts each by itself"
+                    )));
+                }
+            }
+            for stage in vertex.stages.iter().filter(|stage| self.has(stage) && !self.sources.contains(*stage)) {
+                for meta in metas.iter().filter(|_| former.state.contains_key(stage)) {
+                    let met = job.program.find_reload_obstacle(stage, &meta.stages).map_err(anyhow::Error::msg)?;
+                    if let Some(met) = met {
+                        return Ok(Some(format!("stage {stage:?} {met}")));
+                    }
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn may_make_dead_letters(&self, job: &Job, vertex: VertexId) -> bool {
@@ -100,19 +156,19 @@ impl Reload {
         self.stages().any(|stage| stages.contains(stage)) && job.program.letter_writer(vertex).is_some()
     }
 
-    /// Any stage but the tables that one of the sources feeds.
+    /// Any other stage that one of the sources feeds.
     fn stage_between(&self, job: &Job) -> Option<String> {
         let mut all = (0..job.plan.vertices.len()).flat_map(|id| job.program.outline(VertexId(id)).stage_inputs);
-        let is_fed = |inputs: &[String]| inputs.iter().any(|it| self.sources.contains(it));
-        all.find(|(stage, inputs)| !self.tables.contains(stage) && is_fed(inputs)).map(|(stage, _)| stage)
+        let is_fed = |inputs: &[String]| inputs.iter().any(|it| self.has(it) && !self.tables.contains(it));
+        all.find(|(stage, inputs)| !self.has(stage) && is_fed(inputs)).map(|(stage, _)| stage)
     }
 
     /// Anything but the tables that the sources' records reach, and on which they would leave a mark.
     fn other_reader(&self, job: &Job) -> Option<String> {
-        let (plan, mut reached) = (&job.plan, self.sources.clone());
+        let (plan, mut reached) = (&job.plan, &self.sources | &self.own_stages);
         for (id, vertex) in plan.vertices.iter().enumerate() {
             let outline = job.program.outline(VertexId(id));
-            for stage in vertex.stages.iter().filter(|stage| !self.tables.contains(*stage)) {
+            for stage in vertex.stages.iter().filter(|stage| !self.has(stage)) {
                 if outline.stage_inputs.get(stage).is_some_and(|inputs| inputs.iter().any(|it| reached.contains(it))) {
                     // A lookup has shapes too.
                     if plan.state.contains_key(stage) || plan.shapes.contains_key(stage) {

@@ -183,7 +183,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         graph.ports.changelogs.insert(changes.port.number);
         let Port { vertex, number, .. } = records.port;
         graph.ports.joins.push(Join { stage: stage.to_owned(), vertex, records: number, changes: changes.port.number });
-        if shares_no_source && graph.ports.carries_changelog(changes.port.number) {
+        if shares_no_source && graph.ports.follows_no_state(changes.port.number) {
             graph.ports.table_sources.insert(stage.to_owned(), graph.succession.changelogs[stage].clone());
         }
         Stream::new(&self.graph, vec![records.merge(graph, changes, Either::Left, Either::Right)])

@@ -53,6 +53,14 @@ impl<T, F: Decode<T>> Decode<T> for SourceFormat<F> {
         }
     }
 
+    fn is_changelog(&self) -> bool {
+        self.format.is_changelog()
+    }
+
+    fn as_counted(&self, record: T) -> Option<T> {
+        self.format.as_counted(record)
+    }
+
     fn json_of(&self, record: &T) -> Option<Vec<u8>> {
         self.format.json_of(record)
     }

@@ -219,14 +219,14 @@ impl Opened<'_> {
 }
 
 /// The maps that the engine fills with its own types, in a job of any language.
-const OWN_MAPS: [&str; 4] =
-    [crate::features::SKETCHES_NAME, crate::api::call_ids::MAP_NAME, debezium::MAP_NAMES[0], debezium::MAP_NAMES[1]];
+const OWN_MAPS: [&str; 2] = [crate::features::SKETCHES_NAME, crate::api::call_ids::MAP_NAME];
 
 /// Fails if a job in another language, whose elements are all bytes to Rust, could not read this one.
 pub(crate) fn check_entry(check: &dyn StateCheck, entry: Entry<'_>, key_types: Option<&mut KeyTypes>) -> Result<()> {
     let label = String::from_utf8_lossy(entry.label);
     // The engine has chains of its own.
-    if !matches!(label.split_once(' '), Some(("value" | "list" | "map", name)) if !OWN_MAPS.contains(&name)) {
+    let is_own = |name| OWN_MAPS.contains(&name) || debezium::is_own_collection(name);
+    if !matches!(label.split_once(' '), Some(("value" | "list" | "map", name)) if !is_own(name)) {
         return Ok(());
     }
     check.check_element(Place::Element(&label), &decode::<Bytes>(entry.value)?).map_err(|why| unfit(&label, why))?;

@@ -93,6 +93,12 @@ pub trait Decode<T>: Send + Sync + 'static {
         false
     }
 
+    /// What is to go on in place of a record that a backfill has counted, if anything is.
+    #[doc(hidden)]
+    fn as_counted(&self, _record: T) -> Option<T> {
+        None
+    }
+
     /// A record as JSON, if its type cannot say what is in it.
     #[doc(hidden)]
     fn json_of(&self, _record: &T) -> Option<Vec<u8>> {

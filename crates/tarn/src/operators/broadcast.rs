@@ -249,7 +249,7 @@ fn rows(slot: u8, numbers: Range<usize>, state: &mut State) -> Result<Vec<Row>> 
 }
 
 /// The numbers of the rows that a stage had filled at the cut that gave `meta`, and its purges' part of that.
-fn open_meta(meta: &[u8]) -> Result<(Range<usize>, &[u8])> {
+pub(crate) fn open_meta(meta: &[u8]) -> Result<(Range<usize>, &[u8])> {
     let (count, purges) = if meta.is_empty() { (0, meta) } else { postcard::take_from_bytes(meta)? };
     Ok((0..count, purges))
 }

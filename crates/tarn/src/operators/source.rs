@@ -118,7 +118,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                 })?;
             }
             match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(message) } {
-                Ok(record) => {
+                Ok(mut record) => {
                     let event_us = self.time_of.as_ref().map(|time_of| time_of(&record));
                     if let Some(event_us) = event_us.filter(|it| is_in_another_unit(*it) && !self.has_made_up_times) {
                         let place = format!("offset {offset} of partition {partition} of stream \"{stream}\"");
@@ -146,7 +146,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                     if let Some(boundary) = &mut self.boundary
                         && boundary.skips(&*self.format, &record, event_us, fetched)?
                     {
-                        return Ok(());
+                        let Some(counted) = self.format.as_counted(record) else { return Ok(()) };
+                        record = counted;
                     }
                     self.records.emit_decoded(
                         step,

@@ -18,11 +18,32 @@ use crate::step::{KeyId, Step};
 use crate::task::editing::Editing;
 use serde::{Deserialize, Serialize};
 use tarn_state::{Row, State};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A deletion is remembered until all that was written within this time of its reading has been read too. None is forgotten while the changelog is being loaded.
 const DELETION_KEPT_US: u64 = 3600 * 1_000_000;
 /// How many deletions a task remembers however old they are. Each takes a timer in memory.
 const DELETIONS_KEPT: u64 = 100_000;
+
+/// Why a topic alone may not rebuild a table. Kafka compacts each partition by itself, by the bytes of the keys. So a
+/// tombstone removes no value elsewhere, and once it has been dropped that value would come back.
+pub(crate) const SPLIT_KEY: &str = "has had one key from two partitions, or under two spellings of the message's key";
+/// In the count of a meta's purges, it says that the stage has had such a key.
+const SPLIT_KEY_BIT: u64 = 1 << 63;
+
+/// A hash of the bytes of a message's key, or 0 if those are unknown.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Spelling(u32);
+
+impl Spelling {
+    pub fn of(key: Option<&[u8]>) -> Spelling {
+        Spelling(key.map_or(0, |key| xxh3_64(key) as u32))
+    }
+
+    pub fn differs(self, other: Spelling) -> bool {
+        self.0 != other.0 && self.0 != 0 && other.0 != 0
+    }
+}
 
 /// Where and when a changelog's entry was written.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -34,11 +55,22 @@ pub(crate) struct Stamp {
     partition: u32,
     /// It decides between equal timestamps, as the partition does after it.
     offset: u64,
+    /// It follows the stamp in a frame, and the [`Winner`] in a row, which up to stored format 28 ends before it.
+    #[serde(skip)]
+    spelling: Spelling,
 }
 
 impl Stamp {
+    pub fn in_one_stream(timestamp_ms: u64, partition: u32, offset: u64) -> Stamp {
+        Stamp { timestamp_ms, partition, offset, ..Stamp::default() }
+    }
+
+    fn is_elsewhere_than(self, other: Stamp) -> bool {
+        (self.stream, self.partition) != (other.stream, other.partition) || self.spelling.differs(other.spelling)
+    }
+
     /// The stamp that a key has after an entry with this one, unless that entry loses to the `former`.
-    fn after(self, former: Stamp) -> Option<Stamp> {
+    pub fn after(self, former: Stamp) -> Option<Stamp> {
         let [own, other] = [self, former].map(|it| (it.timestamp_ms, it.offset, it.partition));
         if own > other || self.stream != former.stream {
             Some(self)
@@ -55,8 +87,8 @@ pub(crate) struct Stamps(Vec<Option<Stamp>>);
 impl Stamps {
     /// Takes the stamp off the front of an encoded record.
     pub fn take(&mut self, key: KeyId, record: &mut &[u8]) -> Option<()> {
-        let (stamp, rest) = postcard::take_from_bytes(record).ok()?;
-        self.set(key, stamp);
+        let ((stamp, spelling), rest) = postcard::take_from_bytes(record).ok()?;
+        self.set(key, Stamp { spelling, ..stamp });
         *record = rest;
         Some(())
     }
@@ -87,7 +119,8 @@ impl Stamper {
     /// Replaces `bytes` with the stamp of the record that has `tag`.
     pub fn encode(&self, step: &Step<'_>, tag: Tag, bytes: &mut Vec<u8>) -> Result<()> {
         bytes.clear();
-        Ok(postcard::to_io(&self.stamp_of(step, tag), bytes).map(drop)?)
+        let stamp = self.stamp_of(step, tag);
+        Ok(postcard::to_io(&(stamp, stamp.spelling), bytes).map(drop)?)
     }
 
     fn stamp_of(&self, step: &Step<'_>, tag: Tag) -> Stamp {
@@ -97,6 +130,7 @@ impl Stamper {
             stream: stream.child(step.input.origin).0 as u32,
             partition: fetched.partition,
             offset: fetched.offset,
+            spelling: Spelling::of(fetched.message.key),
         })
     }
 }
@@ -109,6 +143,8 @@ pub(super) struct Winners {
     purges: Timers,
     /// How many there are, but for those that stored format 23 left.
     purge_count: u64,
+    /// See [`SPLIT_KEY`].
+    has_split_key: bool,
     /// The [`loaded`](tarn_protocol::Watermark::loaded) from which on the changelog has been read to its end.
     loaded_at: u8,
     /// How far the last step could forget. It only asks for steps, so no meta has it.
@@ -127,16 +163,30 @@ pub(super) struct Winner {
     has_timer: bool,
 }
 
-/// How many purges are counted, and the purges. Up to stored format 23 a meta has only those.
-fn read_meta(slot: u8, meta: &[u8]) -> Result<(u64, Timers)> {
+/// How many purges are counted, whether a key has been split, and the purges. Up to stored format 23 a meta has only those.
+fn split_meta(meta: &[u8]) -> (u64, bool, &[u8]) {
     let (count, purges) = meta.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk).unwrap_or((&[0; 8], meta));
-    Ok((u64::from_le_bytes(*count), Timers::restore(slot, Purpose::Purges, purges)?))
+    let count = u64::from_le_bytes(*count);
+    (count & !SPLIT_KEY_BIT, count & SPLIT_KEY_BIT != 0, purges)
+}
+
+/// Whether the table with this meta has had a [split key](SPLIT_KEY).
+pub(crate) fn has_split_key(meta: &[u8]) -> bool {
+    split_meta(meta).1
 }
 
 impl Winners {
     pub fn new(wiring: &Wiring<'_>, row_key: RowKey) -> Winners {
         let loaded_at = wiring.graph.last_turn(wiring.setting.vertex);
-        Winners { slot: 0, row_key, purges: Timers::default(), purge_count: 0, loaded_at, reached_us: 0 }
+        Winners {
+            slot: 0,
+            row_key,
+            purges: Timers::default(),
+            purge_count: 0,
+            has_split_key: false,
+            loaded_at,
+            reached_us: 0,
+        }
     }
 
     /// Whether an entry wins its key, and so must be applied. If so, its stamp is kept.
@@ -147,6 +197,7 @@ impl Winners {
         if former.is_none() && new.timestamp_ms == 0 {
             return Ok(true);
         }
+        self.has_split_key |= former.is_some_and(|former| new.is_elsewhere_than(former.stamp));
         let Winner { stamp, has_timer, .. } = former.unwrap_or_default();
         let Some(stamp) = new.after(stamp) else { return Ok(false) };
         let expires_us = is_deletion.then_some(now_us + DELETION_KEPT_US);
@@ -194,7 +245,9 @@ impl Winners {
     }
 
     pub fn restore(&mut self, slot: u8, meta: &[u8]) -> Result<()> {
-        (self.slot, (self.purge_count, self.purges)) = (slot, read_meta(slot, meta)?);
+        let purges;
+        (self.slot, (self.purge_count, self.has_split_key, purges)) = (slot, split_meta(meta));
+        self.purges = Timers::restore(slot, Purpose::Purges, purges)?;
         Ok(())
     }
 
@@ -206,14 +259,20 @@ impl Winners {
         state: &mut State,
         mut adopts: impl FnMut(&[u8]) -> bool,
     ) -> Result<()> {
-        self.purges.inherit(read_meta(slot, meta)?.1, state, |_, key| {
+        let (_, has_split_key, purges) = split_meta(meta);
+        self.has_split_key |= has_split_key;
+        self.purges.inherit(Timers::restore(slot, Purpose::Purges, purges)?, state, |_, key| {
             adopts(key).then(|| key.to_vec()).inspect(|_| self.purge_count += 1)
         })
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let purges = self.purges.cut(state)?;
-        Ok(if purges.is_empty() { purges } else { [MARK, &self.purge_count.to_le_bytes(), &purges].concat() })
+        if purges.is_empty() && !self.has_split_key {
+            return Ok(purges);
+        }
+        let count = self.purge_count | if self.has_split_key { SPLIT_KEY_BIT } else { 0 };
+        Ok([MARK, &count.to_le_bytes(), &purges].concat())
     }
 
     pub fn timer_bytes(&self) -> usize {
@@ -223,13 +282,18 @@ impl Winners {
     /// What the stage with `slot` keeps for `key`.
     pub fn read(&self, slot: u8, state: &mut State, key: &[u8]) -> Result<Option<Winner>> {
         let row = self.row(slot, state, key)?;
-        Ok(state.get(row, ENGINE_SLOT).map(postcard::from_bytes).transpose()?)
+        let Some(stored) = state.get(row, ENGINE_SLOT) else { return Ok(None) };
+        let (mut winner, rest): (Winner, _) = postcard::take_from_bytes(stored)?;
+        if !rest.is_empty() {
+            winner.stamp.spelling = postcard::from_bytes(rest)?;
+        }
+        Ok(Some(winner))
     }
 
     pub fn write(&self, state: &mut State, key: &[u8], winner: Option<Winner>) -> Result<()> {
         let row = self.row(self.slot, state, key)?;
         match winner {
-            Some(winner) => state.set(row, ENGINE_SLOT, &postcard::to_stdvec(&winner)?),
+            Some(winner) => state.set(row, ENGINE_SLOT, &postcard::to_stdvec(&(winner, winner.stamp.spelling))?),
             None => state.clear(row, ENGINE_SLOT),
         }
         Ok(())

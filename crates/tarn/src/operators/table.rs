@@ -37,7 +37,7 @@ impl<T, K, V, U, F> JoinTable<T, K, V, U, F> {
 
 /// The stage's part of the meta starts with its purges, after their length. Stored format 19 has no bytes there, and
 /// then some that a table has no use for.
-fn purges_in(meta: &[u8]) -> Result<&[u8]> {
+pub(crate) fn purges_in(meta: &[u8]) -> Result<&[u8]> {
     Ok(if meta.is_empty() { meta } else { postcard::from_bytes(meta)? })
 }
 

@@ -392,6 +392,14 @@ impl Program for Graph {
         self.ports.table_sources.clone()
     }
 
+    fn own_stages(&self, source: &str) -> Vec<String> {
+        self.ports.own_stages.get(source).cloned().unwrap_or_default()
+    }
+
+    fn find_reload_obstacle(&self, stage: &str, meta: &[u8]) -> Result<Option<&'static str>, String> {
+        super::reloading::find_obstacle(self, stage, meta).map_err(|_| "a task's meta is damaged".to_owned())
+    }
+
     fn own_code(&self) -> Option<u32> {
         self.succession.own_code
     }
@@ -430,6 +438,10 @@ impl Program for Graph {
 
     fn starting_offsets(&self, stage: &str) -> StartingOffsets {
         self.starting_offsets.get(stage).cloned().unwrap_or_default()
+    }
+
+    fn names_starting_offsets(&self, stage: &str) -> bool {
+        self.starting_offsets.contains_key(stage)
     }
 
     fn loaded_from(&self, stage: &str) -> BTreeSet<String> {

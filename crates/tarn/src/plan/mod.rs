@@ -7,4 +7,5 @@ pub(crate) mod idle_lags;
 pub(crate) mod loading;
 mod outline;
 mod ports;
+mod reloading;
 mod renaming;

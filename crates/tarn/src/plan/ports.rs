@@ -38,6 +38,10 @@ pub(crate) struct Ports {
     pub ways: Ways,
     /// See [`Program::table_sources`](tarn_plan::program::Program::table_sources).
     pub table_sources: BTreeMap<String, Vec<String>>,
+    /// See [`Program::own_stages`](tarn_plan::program::Program::own_stages).
+    pub own_stages: BTreeMap<String, Vec<String>>,
+    /// Those of the `stateful` that such a stage writes.
+    pub kept_by_sources: BTreeSet<usize>,
 }
 
 pub(crate) struct Link {
@@ -133,6 +137,11 @@ impl Ports {
         let mut later = BTreeSet::from([port]);
         self.links.iter().for_each(|link| later.extend(later.contains(&link.from).then_some(link.to)));
         !later.is_disjoint(others)
+    }
+
+    /// Whether no state lies between the sources and `port`, but for that of the sources' own stages.
+    pub fn follows_no_state(&self, port: usize) -> bool {
+        (&self.up_to(port) & &self.stateful).is_subset(&self.kept_by_sources)
     }
 
     /// Whether the records at `port` come from sources, and go on to be a changelog, with no stage that has state on the way.

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use tarn::format::{Debezium, Json, RawMessage};
+use tarn::format::{Debezium, Header, Json, RawMessage};
 use tarn::{Change, Job, Watermarks};
 
 const START_US: u64 = 1_700_000_000_000_000;
@@ -139,12 +139,11 @@ fn a_change_that_cannot_be_read_stops_the_job_or_else_deletes_its_key() -> Outco
 
 #[test]
 fn a_message_that_could_be_any_rows_stops_even_a_job_with_dead_letters_until_it_is_skipped() -> Outcome {
-    let truncation = br#"{"op": "t", "source": {"ts_ms": 1700000000000}}"#;
     let cases = [
         (RawMessage { key: None, ..write(1, 2, "") }, "primary key"),
         (RawMessage { key: Some(br#"{"id": 1, "part": 2}"#.into()), ..write(1, 2, "") }, "in its key"),
         (RawMessage { value: b"?".into(), ..RawMessage::default() }, "may be a truncation"),
-        (RawMessage { value: truncation.into(), ..RawMessage::default() }, "no `lsn`"),
+        (RawMessage { value: br#"{"op": "t", "source": {}}"#.into(), ..RawMessage::default() }, "no time of commit"),
     ];
     for (message, cause) in cases {
         let [stopped, skipped] = [bare(), bare().skip(0, 1)].map(|format| {
@@ -233,4 +232,164 @@ fn versions_that_a_truncation_has_passed_in_another_partition_stop_a_timed_sourc
         assert!(run(4, messages).unwrap_err().to_string().contains("one partition"));
     }
     Ok(())
+}
+
+/// A change to key 1 in PostgreSQL, with more fields for its envelope.
+fn of_postgres(op: &str, lsn: u64, after: Value, more: Value) -> RawMessage {
+    let source = json!({"connector": "postgresql", "ts_us": START_US + lsn / 10, "lsn": lsn});
+    let mut value = json!({"op": op, "after": after, "source": source});
+    value.as_object_mut().unwrap().extend(more.as_object().cloned().unwrap_or_default());
+    RawMessage { value: value.to_string().into(), ..write(1, 0, "") }
+}
+
+/// The column `v` of each row that these messages give, or why the job has stopped.
+fn values<V: tarn::Data>(listed: &str, messages: impl IntoIterator<Item = RawMessage>) -> Result<Vec<V>, String> {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Wanted<V> {
+        v: V,
+    }
+    let (job, format) = (Job::new("test"), Debezium::json_without_schemas(listed).unwrap());
+    job.debezium_source::<u8, Wanted<V>>("table", "in", format)
+        .flat_map("v", |it, _| it.1.map(|it| it.v))
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 2).unwrap();
+    feed(&mut run, messages).map(|()| take(&mut run, "out")).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_text_that_reads_as_a_placeholder_is_kept_where_nothing_can_have_been_left_out() {
+    let (plain, odd) = (json!({"v": "plain"}), json!({"v": UNCHANGED}));
+    let write = |op, lsn, after: &Value| of_postgres(op, lsn, after.clone(), Value::Null);
+    let in_full = of_postgres("u", 20, odd.clone(), json!({"before": plain}));
+    assert_eq!(values::<String>("", [write("r", 1, &odd)]).unwrap(), [UNCHANGED]);
+    assert_eq!(values::<String>("", [write("c", 1, &odd)]).unwrap(), [UNCHANGED]);
+    assert_eq!(values::<String>("", [write("c", 1, &plain), in_full]).unwrap(), ["plain", UNCHANGED]);
+
+    // With REPLICA IDENTITY USING INDEX, `before` has defaults for the columns that the index lacks.
+    let in_part = of_postgres("u", 20, odd.clone(), json!({"before": {"v": ""}}));
+    assert_eq!(values::<String>("", [write("c", 1, &plain), in_part]).unwrap(), ["plain", "plain"]);
+    let moved = RawMessage { headers: vec![Header::new("__debezium.oldkey", "2")], ..write("c", 20, &odd) };
+    assert!(values::<String>("", [write("c", 1, &plain), moved]).unwrap_err().contains("REPLICA IDENTITY FULL"));
+}
+
+#[test]
+fn a_null_in_place_of_a_large_list_that_has_no_placeholder_is_in_doubt() {
+    let nulled = |list: Value, more| {
+        let messages =
+            [of_postgres("c", 1, json!({"v": list}), Value::Null), of_postgres("u", 20, json!({"v": null}), more)];
+        values::<Option<Vec<f64>>>("", messages).map(|all| all[1].is_none())
+    };
+    let floats = json!(vec![0.5; 400]);
+    assert!(nulled(floats.clone(), Value::Null).unwrap_err().contains("REPLICA IDENTITY FULL"));
+    assert_eq!(nulled(floats.clone(), json!({"before": {"v": floats}})), Ok(true));
+    assert_eq!(nulled(json!(vec![0.5; 40]), Value::Null), Ok(true));
+    assert_eq!(nulled(json!(vec![5; 400]), Value::Null), Ok(true));
+}
+
+#[test]
+fn a_column_that_goes_missing_or_a_key_that_moves_stops_the_job_whichever_key_shows_it() -> Outcome {
+    let (has, lacks) = (|| change("c", Some(1), 30, json!({"v": 1})), |lsn| change("c", Some(2), lsn, json!({})));
+    assert_eq!(values::<Option<u8>>("", [has(), lacks(3)]), Ok(vec![Some(1), None]));
+    for messages in [[has(), lacks(60)], [lacks(60), has()]] {
+        assert!(values::<Option<u8>>("", messages).unwrap_err().contains("lacks the column `v`"));
+    }
+
+    let moved = |key: u8| RawMessage { key: Some(json!({"number": key}).to_string().into()), ..write(0, 9, "") };
+    let error = feed(&mut TestRun::new(job_of(bare()), 1)?, [write(1, 1, ""), moved(2)]).unwrap_err().to_string();
+    assert!(error.contains("its key is `number`, but that of other messages is `id`"), "{error}");
+    feed(&mut TestRun::new(job_of(bare().skip(0, 1)), 1)?, [write(1, 1, ""), moved(2), moved(3)])
+}
+
+#[test]
+fn two_rows_with_one_key_stop_the_job_only_if_their_transaction_deletes_one() {
+    let write = |op, lsn| of_postgres(op, lsn, json!({"v": lsn}), Value::Null);
+    for first in ["r", "c"] {
+        let error = values::<u8>("", [write(first, 1), write("c", 20), write("d", 21)]).unwrap_err();
+        assert!(error.contains("DEFERRABLE"), "{error}");
+    }
+    assert_eq!(values::<u8>("", [write("c", 1), write("c", 20), write("d", 30)]), Ok(vec![1, 20]));
+    assert_eq!(values::<u8>("", [write("c", 20), write("d", 21)]), Ok(vec![20]));
+}
+
+#[test]
+fn a_listed_column_is_read_by_the_rules_of_its_database_and_in_any_spelling() {
+    let read = |connector: &str, kind: &str, value: Value| {
+        let source = json!({"connector": connector, "ts_ms": START_US / 1000});
+        values::<String>(&format!("v {kind}"), [of_postgres("c", 1, json!({"_V": value}), json!({"source": source}))])
+    };
+    let cases = [
+        ("mysql", "datetime", json!(1_700_000_000_000u64), "2023-11-14T22:13:20"),
+        ("mysql", "time(3)", json!(45_500_000), "00:00:45.5"),
+        ("mysql", "time", json!(-3_016_801_000_000i64), "-838:00:01"),
+        ("mysql", "decimal", json!("DA=="), "12"),
+        ("sqlserver", "datetime2", json!(1_700_000_000_000_000_000u64), "2023-11-14T22:13:20"),
+        ("sqlserver", "time", json!(45_500_000_000u64), "00:00:45.5"),
+        ("oracle", "date", json!(1_700_000_000_000u64), "2023-11-14T22:13:20"),
+        ("postgresql", "time(3)", json!(45_500), "00:00:45.5"),
+        ("postgresql", "time", json!(86_400_000_000u64), "24:00:00"),
+        ("postgresql", "timestamp", json!(9_223_372_036_825_200_000i64), "infinity"),
+        ("postgresql", "timestamp(3)", json!(-9_223_372_036_832_400i64), "-infinity"),
+        ("postgresql", "date", json!(-622_191_234), "infinity"),
+        ("postgresql", "money", json!("AeJA"), "1234.56"),
+    ];
+    for (connector, kind, value, expected) in cases {
+        assert_eq!(read(connector, kind, value).unwrap(), [expected], "{connector}'s {kind}");
+    }
+    assert!(read("mysql", "timestamp", json!(1_700_000_000_000u64)).unwrap_err().contains("MySQL has no `timestamp`"));
+}
+
+#[test]
+fn a_change_has_the_time_of_its_commit_and_an_incremental_snapshot_moves_no_watermark() -> Outcome {
+    let job = Job::new("test");
+    job.timed_debezium_source::<u8, Row>("table", "in", bare(), Watermarks::lagging(Duration::ZERO))
+        .key_by(|change| change.key)
+        .process("times", |change, _: &mut (), cx| [(change.time_us - START_US, cx.watermark_us() > START_US + 9000)])
+        .sink("out", Json);
+    let (mut run, start_ms) = (TestRun::new(job, 1)?, START_US / 1000);
+    let from = |key, op, source| RawMessage {
+        value: json!({"op": op, "after": {"level": 0, "notes": ""}, "source": source}).to_string().into(),
+        ..write(key, 0, "")
+    };
+    let row = from(1, "r", json!({"snapshot": "incremental", "ts_ms": start_ms + 50}));
+    let commit = from(2, "c", json!({"connector": "oracle", "ts_ms": start_ms + 1, "commit_ts_ms": start_ms + 7}));
+    feed(&mut run, [row, commit])?;
+    assert_eq!(take::<(u64, bool)>(&mut run, "out"), [(50_000, false), (7000, false)]);
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the old text has stayed")]
+    fn an_update_to_the_placeholders_text_is_read_without_replica_identity_full() {
+        let write = |op, lsn, text| of_postgres(op, lsn, json!({"v": text}), Value::Null);
+        let texts = values::<String>("", [write("c", 1, "plain"), write("u", 20, UNCHANGED)]);
+        assert_ne!(texts, Ok(vec!["plain".to_owned(); 2]), "the old text has stayed");
+    }
+
+    #[test]
+    #[should_panic(expected = "the list has become null")]
+    fn a_large_list_of_smallints_is_kept_without_schemas() {
+        let write = |op, lsn, list| of_postgres(op, lsn, json!({"v": list}), Value::Null);
+        let lists = values::<Option<Vec<u8>>>("", [write("c", 1, json!(vec![5; 4000])), write("u", 20, Value::Null)]);
+        assert!(!lists.is_ok_and(|it| it[1].is_none()), "the list has become null");
+    }
+
+    #[test]
+    #[should_panic(expected = "the change has been dropped")]
+    fn a_change_counts_after_a_restore_to_a_server_whose_clock_is_behind() {
+        let write = |lsn| of_postgres("u", lsn, json!({"v": lsn}), Value::Null);
+        assert_eq!(values::<u8>("", [write(90), write(20)]), Ok(vec![90, 20]), "the change has been dropped");
+    }
+
+    /// Compaction has removed the deletion of the older row with this key.
+    #[test]
+    #[should_panic(expected = "the newer row is gone")]
+    fn a_deferrable_key_outlasts_the_lone_tombstone_of_its_other_row() {
+        let write = |lsn| of_postgres("c", lsn, json!({"level": lsn, "notes": ""}), Value::Null);
+        let mut run = TestRun::new(job_of(bare()), 1).unwrap();
+        let has_stopped = feed(&mut run, [write(1), write(20), tombstone(1)]).is_err();
+        assert!(has_stopped || run.take_text("out").pop().unwrap() != "[1,null]", "the newer row is gone");
+    }
 }

@@ -7,7 +7,6 @@ mod collections;
 mod counters;
 mod dead_letters;
 mod debezium;
-mod debezium_oracle;
 mod encoding;
 mod event_time;
 mod features;

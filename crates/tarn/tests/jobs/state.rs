@@ -170,7 +170,13 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
         let messages = &[tarn_connectors::Message::new(None, b"[]")];
         source.run(
             StepInput {
-                messages: &messages.map(|message| Fetched { partition: 0, offset: 0, message, is_truncated: false, gap_end: None }),
+                messages: &messages.map(|message| Fetched {
+                    partition: 0,
+                    offset: 0,
+                    message,
+                    is_truncated: false,
+                    gap_end: None,
+                }),
                 ..<_>::default()
             },
             &mut state,

@@ -552,7 +552,15 @@ fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Op
     let has_open_transaction = data.high_watermark > data.last_stable_offset;
     let aborted = data.aborted_transactions.unwrap_or_default();
     let partition_end = data.high_watermark.try_into().unwrap_or(0);
-    Ok(Some(Fetched { buffer, batches, aborted, is_caught_up, has_open_transaction, is_epoch_gone: false, partition_end }))
+    Ok(Some(Fetched {
+        buffer,
+        batches,
+        aborted,
+        is_caught_up,
+        has_open_transaction,
+        is_epoch_gone: false,
+        partition_end,
+    }))
 }
 
 fn end_of_unreadable(data: &PartitionData) -> Option<u64> {

@@ -147,6 +147,8 @@ pub(super) async fn make_up(
     }
     news.extend(super::tables::drop_backfilled(job, instance, origin, &mut plan).await?);
     let heirs = heirs_of(&plan)?;
+    crate::continuity::loads::vet(job, &heirs, origin.map(|it| &it.plan), |stream| starts::is_named(job, stream))
+        .await?;
     if let Some(origin) = origin {
         super::tables::refuse_stale(job, instance, origin, &heirs, &afresh).await?;
     }

@@ -21,20 +21,24 @@ pub(super) struct Afresh {
     pub start: StartingOffsets,
 }
 
+/// Whether a `--start-at` names the stream.
+pub(super) fn is_named(job: &Job, stream: &str) -> bool {
+    job.settings.start.start_at.iter().any(|(name, _)| name.as_deref() == Some(stream))
+}
+
 /// What the settings say of the source called `stage`, in a job whose `heirs` start with state.
 ///
 /// A `--start-at` that names no stream says how far that state has read. So it says nothing of a source that fills a table,
 /// or other state, which starts empty.
 pub(super) fn wanted(job: &Job, stage: &str, stream: &str, heirs: &BTreeSet<String>) -> Result<Option<StartAt>> {
     let start = &job.settings.start;
-    let is_named = start.start_at.iter().any(|(name, _)| name.as_deref() == Some(stream));
     let said = match start.start_of(stream) {
         // It differs only in the offsets, which `fix` finds.
         Some(StartAt::Previous) => Some(StartAt::Afresh(StartingOffsets::Latest)),
         said => said.cloned(),
     };
     let of_all = match said {
-        Some(of_all @ StartAt::Afresh(_)) if !is_named => of_all,
+        Some(of_all @ StartAt::Afresh(_)) if !is_named(job, stream) => of_all,
         wanted => return Ok(wanted),
     };
     let loaded = job.program.loaded_from(stage);

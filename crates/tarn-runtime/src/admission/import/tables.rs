@@ -3,7 +3,7 @@
 //! A compacted topic holds its whole table, but soon shows no trace of a key that has been deleted. Read over the rows of an
 //! older export, it would leave that key in the table for good.
 
-use super::starts::Afresh;
+use super::starts::{Afresh, is_named};
 use crate::continuity::deletions;
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
@@ -42,6 +42,10 @@ pub(super) async fn drop_backfilled(
                     stream = streams[0]
                 )));
             }
+            sources
+                .iter()
+                .flat_map(|source| job.program.own_stages(source))
+                .for_each(|own| _ = former.state.remove(&own));
             news.extend(streams.iter().map(|stream| {
                 format!(
                     "stage {stage:?} is filled from the compacted topic {stream:?}, without the backfill's rows; if that \
@@ -102,8 +106,7 @@ fn read_whole<'a>(job: &'a Job, source: &str) -> Option<&'a str> {
         Some(StartAt::Previous) => StartingOffsets::Latest,
         _ => job.program.starting_offsets(source),
     };
-    let is_named = job.settings.start.start_at.iter().any(|(name, _)| name.as_deref() == Some(stream));
-    (start == StartingOffsets::Earliest && !is_named).then_some(stream)
+    (start == StartingOffsets::Earliest && !is_named(job, stream)).then_some(stream)
 }
 
 async fn hold_a_table(input: &dyn Input, streams: &[&str]) -> tarn_connectors::Result<bool> {

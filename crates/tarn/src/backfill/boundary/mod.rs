@@ -107,6 +107,10 @@ impl Boundary {
         event_us: Option<u64>,
         fetched: &Fetched<'_>,
     ) -> Result<bool> {
+        // Debezium's tombstone has no commit, and no row could stand for it. It was sent after its deletion.
+        if event_us == Some(0) && format.is_changelog() {
+            return Ok(fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000) < self.meta.edge.until_us);
+        }
         self.judge(&|| Shown::of(format, record, event_us), event_us, fetched).map_err(|why| {
             Fault::of_record(format!(
                 "Tarn cannot tell whether the backfill has counted offset {} of partition {}, since {why}",

@@ -256,7 +256,8 @@ fn a_boundary_of_stored_format_23_goes_on() {
     }
     let mut task = restored(&heir.unwrap().cut(&mut one).ok().unwrap());
     while !task.load_slice(&mut one).ok().unwrap() {}
-    let fetched = Fetched { partition: 0, offset: 0, message: Message::new(None, b""), is_truncated: false, gap_end: None };
+    let fetched =
+        Fetched { partition: 0, offset: 0, message: Message::new(None, b""), is_truncated: false, gap_end: None };
     let skipped = [100, 100, 20].map(|time_us| task.skips(&Json, &row, Some(time_us), &fetched).ok());
     assert_eq!(skipped, [true, false, true].map(Some));
 }

@@ -5,11 +5,21 @@
 //! | --- | --- |
 //! | `converter` | Takes a key or a value out of JSON or Avro, with the types that its schema gives |
 //! | `types` | Turns Kafka Connect's numbers and bytes into decimals, dates and times |
+//! | `commit` | Reads a change's time and its place in its database's log |
 //! | `event` | Finds what a message or a row of an export says, which needs no state |
-//! | `table` | Fills in unchanged columns, drops repeats, and turns a truncation into deletions |
+//! | `stages` | Sends each event to the shard that has its key |
+//! | `table` | Drops repeats, and turns a truncation into deletions |
+//! | `columns` | Fills in the columns that Debezium has left out as unchanged |
+//! | `shape` | Stops the job if the table's key changes, or a column goes missing |
+//! | `kept` | Is what a shard stores |
 
+mod columns;
+mod commit;
 mod converter;
 mod event;
+mod kept;
+mod shape;
+mod stages;
 mod table;
 mod types;
 
@@ -19,10 +29,11 @@ use crate::encoding::Data;
 use crate::{Change, Error, Job, Stream, Watermarks};
 use converter::Converter;
 use event::Events;
+pub(crate) use kept::{OBSTACLES, is_own_collection};
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::Arc;
-pub(crate) use table::MAP_NAMES;
+use table::Table;
 use types::Type;
 
 /// How Debezium writes one table's changes. See [`Job::debezium_source`].
@@ -192,11 +203,11 @@ impl Job {
         let (rows, is_timed) = (Arc::new(rows), watermarks.is_some());
         let wanted =
             Row::new(&Cell::Fields(Vec::new()), &Conventions::default()).fields_asked(|row| drop(rows.value(row)));
-        let events = Events::new(stream, format, rows.clone(), wanted, is_timed);
+        let events = Events::new(stream, format, rows.clone(), wanted.clone(), is_timed);
         let events = match watermarks {
             Some(watermarks) => self.timed_source(name, stream, events, watermarks),
             None => self.source(name, stream, events),
         };
-        table::follow(events, name, stream, rows, is_timed)
+        stages::follow(events, name, Table { stream: stream.to_owned(), rows, is_timed }, wanted)
     }
 }

@@ -1,261 +1,309 @@
 //! Follows a table's events, and gives whole rows and deletions.
 //!
-//! A truncation names no key, so the keys are kept in shards, each of which is told of it and can list its own.
+//! A key's last message decides its row, unless one real change proves it a repeat. To apply a repeat is wrong for a moment,
+//! since the later changes are repeated after it. To drop a change is wrong for good. So a message that is in doubt is applied.
 
 use super::DebeziumRows;
-use super::event::{Action, Event, Position, UNCHANGED, stop};
-use crate::collections::catalog::Layout;
-use crate::collections::{Map, MapState};
-use crate::encoding::{Data, decode_key, encode_element_key, encode_key};
+use super::columns::{Columns, Earlier};
+use super::commit::Place;
+use super::event::{Action, Arrival, Event, Operation, stop};
+use super::kept::{Applied, KeptRow, Keys, Known, Obstacle, Origin, Truncation};
 use crate::format::Row;
-use crate::format::row::{Cell, Conventions, Field};
-use crate::operators::shuffle::Route;
-use crate::plan::flow::Feed;
-use crate::step::fault::Fault;
-use crate::task::editing::{Editor, Entries, address};
-use crate::{Change, Error, StateContext, Stream};
-use bytes::Bytes;
+use crate::format::row::Conventions;
+use crate::{Change, Error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::time::Duration;
-use xxhash_rust::xxh3::xxh3_64;
 
-/// Stored state goes by it, so it must never change.
-const SHARD_COUNT: u64 = 1024;
-pub(crate) const MAP_NAMES: [&str; 2] = ["tarn-debezium-rows", "tarn-debezium-deleted"];
-/// For so long a deleted key is known, in case Debezium repeats its changes. Kafka keeps messages as long by default.
-const DELETION_STAYS: Duration = Duration::from_secs(7 * 86_400);
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Shard {
-    truncation: Option<Position>,
-    /// That of the latest change by the database's log.
-    latest: Option<Position>,
-}
-
-/// What is kept of a key that has a row.
-#[derive(Clone, Serialize, Deserialize)]
-struct Kept {
-    position: Position,
-    /// Those of its columns that Debezium might leave out of the next change, as an encoded list of fields.
-    large: Bytes,
-    /// Its last event was a deletion that had been applied before, so the tombstone that follows is as old.
-    expects_tombstone: bool,
-}
+const PASSED_TRUNCATION: &str = "a truncation and a change in another partition have passed each other, which leaves their \
+                                 versions in doubt. A table that is truncated and joined as it was needs a topic with one partition";
+const PASSED_COLUMN: &str = "its key has moved to another partition, where a later change has left out a large column that \
+                             this one may have written; give the table REPLICA IDENTITY FULL";
+const TWO_ROWS: &str = "it deletes a key that its transaction has given to a second row, as a DEFERRABLE primary key allows, \
+                        and a table by key cannot tell which row is left. If that is the newer one, skip the tombstone after \
+                        this message too";
 
 /// A change, or the dead letter of one. The two are apart, since a record that fails leaves no trace.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Outcome<K, V> {
+pub(super) enum Outcome<K, V> {
     Change(Change<K, V>),
     Unreadable { stream: String, partition: u32, offset: u64, reason: String },
 }
 
-struct Table<R> {
-    stream: String,
-    rows: Arc<R>,
-    is_timed: bool,
+pub(super) struct Table<R> {
+    pub stream: String,
+    pub rows: Arc<R>,
+    pub is_timed: bool,
 }
 
 type Outcomes<R> = Vec<Outcome<<R as DebeziumRows>::Key, <R as DebeziumRows>::Value>>;
 
-pub(super) fn follow<R: DebeziumRows>(
-    events: Stream<Event<R::Key>>,
-    name: &str,
-    stream: &str,
-    rows: Arc<R>,
-    is_timed: bool,
-) -> Stream<Change<R::Key, R::Value>> {
-    let editor = editor_of(rows.clone());
-    let (table, stage) = (Table { stream: stream.to_owned(), rows, is_timed }, format!("{name}-rows"));
-    events.graph.borrow_mut().succession.discard_together(name, &stage);
-    let changes = events
-        .flat_map(&format!("{name}-shard"), |event, _| shards_of(&event).map(move |shard| (shard, event.clone())))
-        .key_by(|(shard, _)| name_of(*shard))
-        .try_process(&stage, move |(_, event), shard, cx| table.apply(event, shard, cx))
-        .try_map(&format!("{name}-check"), |outcome, _| match outcome {
-            Outcome::Change(change) => Ok(change),
-            Outcome::Unreadable { stream, partition, offset, reason } => Err(format!(
-                "the change at offset {offset} of partition {partition} of stream \"{stream}\" cannot be read ({reason}), \
-                 so its key would have no row"
-            )
-            .into()),
-        });
-    changes.graph.borrow_mut().editors.insert(stage, editor);
-    // A shard is no key of the job's, and must not become that of a sink's messages.
-    let feeds = changes.flow.feeds().into_iter().map(|feed| Feed { route: Route::Forward, ..feed });
-    Stream::new(&changes.graph, feeds.collect())
-}
+/// A key's new row, or why it has none.
+type Value<R> = Result<Option<<R as DebeziumRows>::Value>, String>;
 
-/// An erasure names a row's key, and never a shard's.
-fn editor_of<R: DebeziumRows>(rows: Arc<R>) -> Editor {
-    let locate = move |joined: &[u8]| {
-        let Some(key) = rows.key_of_joined(decode_key(joined)?) else { return Ok(None) };
-        let (mut owner, mut id) = (Vec::new(), Vec::new());
-        encode_key(&name_of(shard_of(&key)?), &mut owner)?;
-        encode_element_key(&key, &mut id)?;
-        Ok(Some(address(&owner, &id)))
-    };
-    let labels = MAP_NAMES.map(|name| [<Map<(), ()>>::KIND, name].concat()).into();
-    Editor::of_entries::<R::JoinKey>(Entries { labels, locate: Box::new(locate) })
-}
+impl Known {
+    /// Whether its last message is at or after this one, which shows that the source has been sent back.
+    fn has_read(&self, arrival: Arrival) -> bool {
+        self.last.is_some_and(|last| last.partition == arrival.partition && last.offset >= Some(arrival.offset))
+    }
 
-fn name_of(shard: u64) -> String {
-    format!("tarn-shard-{shard}")
-}
-
-fn shard_of<K: Data>(key: &K) -> Result<u64, Fault> {
-    let mut bytes = Vec::new();
-    encode_key(key, &mut bytes).map(|()| xxh3_64(&bytes) % SHARD_COUNT)
-}
-
-fn shards_of<K: Data>(event: &Event<K>) -> std::ops::Range<u64> {
-    match &event.action {
-        Action::Write(key, _) | Action::Delete(key) | Action::Tombstone(key) | Action::Unreadable(key, _) => {
-            let shard = shard_of(key).unwrap_or_else(|fault| fault.escape());
-            shard..shard + 1
+    /// Whether it has had a message that makes this one old.
+    fn outdates<K>(&self, event: &Event<K>) -> bool {
+        let Arrival { partition, offset, .. } = event.arrival;
+        let origin = self.last.map(|last| last.origin);
+        if event.is_counted && origin.is_none_or(|it| it == Origin::Export) {
+            return true;
         }
-        Action::Truncate => 0..SHARD_COUNT,
-        Action::Skip => 0..0,
+        let places = event.place.zip(self.place);
+        let is_surely_later = origin == Some(Origin::Log) && places.is_some_and(|(own, last)| last.is_through(own));
+        let has_been_passed = event.arrival.stamp().after(self.stamp).is_none() && !is_surely_later;
+        has_been_passed
+            || match &event.action {
+                Action::Tombstone(_) => offset > 0 && self.dropped_deletion == Some((partition, offset - 1)),
+                // It may have waited for the deletion, and been committed within the same millisecond.
+                Action::Write(_, Operation::Insert, _) if event.is_time_coarse && self.row.is_none() => {
+                    let is_tied = places.is_some_and(|(own, last)| own.time_us == last.time_us);
+                    places.is_some_and(|(own, last)| own.is_through(last) && !(is_tied && own.has_lsn()))
+                }
+                _ => places.is_some_and(|(own, last)| own.is_through(last)),
+            }
+    }
+
+    /// Its row, as the one before `event`.
+    fn row_before<K>(&self, event: &Event<K>) -> Earlier<'_> {
+        let Some((row, last)) = self.row.as_ref().zip(self.last) else { return Earlier::Unknown };
+        let is_after_gap = |end| match last.origin {
+            Origin::Export => self.time_us >= event.time_us,
+            _ => last.partition == event.arrival.partition && last.offset >= Some(end),
+        };
+        if event.arrival.gap_end.is_none_or(is_after_gap) {
+            Earlier::Last(&row.large)
+        } else {
+            Earlier::BeforeGap(&row.large)
+        }
+    }
+
+    /// Whether PostgreSQL surely still had its row when it made this insert.
+    fn is_doubled_by<K>(&self, insert: &Event<K>) -> bool {
+        let Some(last) = self.last.filter(|last| last.partition == insert.arrival.partition) else { return false };
+        let is_later = match last.origin {
+            Origin::Snapshot => self.time_us <= insert.time_us,
+            Origin::Log => self.place.zip(insert.place).is_some_and(|(own, new)| own.is_through(new)),
+            Origin::Export | Origin::Other => false,
+        };
+        is_later && insert.place.is_some_and(Place::has_lsn) && matches!(self.row_before(insert), Earlier::Last(_))
+    }
+}
+
+impl Truncation {
+    /// Whether a message in another partition came before it, unless their places say.
+    fn is_written_after(self, partition: u32, written_us: u64, time_us: u64) -> bool {
+        partition != self.partition && (written_us, time_us) < (self.written_us, self.time_us)
+    }
+
+    /// Whether it has already done away with what this later arrival writes.
+    fn outdates<K>(self, event: &Event<K>) -> bool {
+        match event.place.zip(self.place) {
+            Some((own, place)) if own.is_through(place) => true,
+            Some((own, place)) if place.is_through(own) => false,
+            _ => self.is_written_after(event.arrival.partition, event.arrival.written_us, event.time_us),
+        }
+    }
+
+    /// Rows that were written after it may have come before it: as the first of two copies, or through other partitions.
+    fn spares(self, known: &Known, is_counted: bool) -> bool {
+        let (Some(row), Some(last)) = (&known.row, known.last) else { return true };
+        let places = self.place.zip(known.place);
+        let is_of_other_table = row.table.is_some_and(|table| Some(table) != self.table);
+        is_of_other_table
+            || places.is_some_and(|(own, rows)| own.is_through(rows))
+            || match last.origin {
+                Origin::Export => is_counted || known.time_us > self.time_us,
+                Origin::Log if places.is_some_and(|(own, rows)| rows.is_through(own)) => false,
+                _ => {
+                    last.partition != self.partition
+                        && !self.is_written_after(last.partition, last.written_us, known.time_us)
+                }
+            }
     }
 }
 
 impl<R: DebeziumRows> Table<R> {
-    const ROWS: MapState<R::Key, Kept> = MapState::new(MAP_NAMES[0]);
-    const DELETED: MapState<R::Key, Position> = MapState::new(MAP_NAMES[1]).time_to_live(DELETION_STAYS);
-
-    fn apply(
-        &self,
-        event: Event<R::Key>,
-        shard: &mut Shard,
-        cx: &mut StateContext<String>,
-    ) -> Result<Outcomes<R>, Error> {
-        let Event { action, position, offset } = event;
-        // Versions that have overtaken one another cannot be put right afterwards, as a table's last rows can.
-        let expect_order = |other: Position| {
-            if self.is_timed && other.partition != position.partition {
-                let reason = "a truncation and a change in another partition have passed each other, which leaves their \
-                              versions in doubt. A table that is truncated and joined as it was needs a topic with one partition";
-                stop(&self.stream, position.partition, offset, reason);
-            }
-        };
-        let key = match &action {
-            Action::Write(key, _) | Action::Delete(key) | Action::Tombstone(key) | Action::Unreadable(key, _) => {
-                key.clone()
-            }
-            Action::Skip => return Ok(Vec::new()),
-            Action::Truncate
-                if shard.truncation.is_some_and(|last| last.is_through(position) && position.is_through(last)) =>
-            {
-                return Ok(Vec::new());
-            }
-            Action::Truncate => {
-                let later =
-                    [shard.truncation, shard.latest].into_iter().flatten().filter(|it| position.is_through(*it));
-                later.for_each(expect_order);
-                return Ok(Self::truncate(position, shard, cx));
-            }
-        };
-        let kept = cx.map(Self::ROWS).get(&key);
-        let last = kept.as_ref().map(|it| it.position).or_else(|| cx.map(Self::DELETED).get(&key));
-        let is_repeat = last.is_some_and(|last| !last.is_snapshot && position.is_through(last));
-        let truncation = shard.truncation.filter(|it| position.is_through(*it));
-        truncation.filter(|_| !is_repeat).into_iter().for_each(expect_order);
-        let is_tombstone = matches!(action, Action::Tombstone(_));
-        if is_repeat || truncation.is_some() || (is_tombstone && kept.as_ref().is_none_or(|it| it.expects_tombstone)) {
-            let expects_tombstone = matches!(action, Action::Delete(_));
-            if let Some(kept) = kept.filter(|it| it.expects_tombstone != expects_tombstone) {
-                cx.map(Self::ROWS).insert(&key, &Kept { expects_tombstone, ..kept });
-            }
-            return Ok(Vec::new());
+    pub fn apply(&self, event: &Event<R::Key>, keys: &mut Keys<'_, '_, R::Key>) -> Result<Outcomes<R>, Error> {
+        let Some(key) = event.action.key() else { return Ok(self.truncate(event, keys)) };
+        let (home, known) = keys.get(key).unzip();
+        let (mut known, arrival) = (known.unwrap_or_default(), event.arrival);
+        let is_export = matches!(event.action, Action::Write(_, Operation::Export, _));
+        if !is_export && known.has_read(arrival) {
+            let last = known.last.map(|last| Applied { origin: Origin::Other, ..last });
+            known = Known { row: known.row, last, ..Known::default() };
         }
-        if position.lsn.is_some() && !shard.latest.is_some_and(|latest| position.is_through(latest)) {
-            shard.latest = Some(position);
+        let is_elsewhere =
+            |last: Applied| last.partition != arrival.partition || last.spelling.differs(arrival.spelling);
+        if !is_export && known.last.is_some_and(|last| last.offset.is_some() && is_elsewhere(last)) {
+            keys.note_obstacle(Obstacle::SplitKey);
         }
 
-        // Of a key's versions, the later must not seem to be the earlier.
-        let time_us = position.time_us.max(last.map_or(0, |it| it.time_us));
-        let (large, value) = match action {
-            Action::Write(_, columns) => {
-                self.fill(&columns, kept.as_ref()).map(|(large, value)| (Some(large), value))?
-            }
-            Action::Unreadable(_, reason) => (None, Err(reason)),
-            _ => (None, Ok(None)),
-        };
-        let (has_place, partition) = (large.is_some() || position.lsn.is_some(), position.partition);
-        let position = Position { time_us, ..last.filter(|_| !has_place).unwrap_or(position) };
-        if let Some(large) = large {
-            cx.map(Self::ROWS).insert(&key, &Kept { position, large, expects_tombstone: false });
+        let value = if is_export || !self.is_old(event, &known, keys) {
+            self.take_in(event, &mut known, keys)?
+        } else if Self::shows_wrong_loan(event, &known) {
+            known.row = None;
+            Some(Err(PASSED_COLUMN.to_owned()))
+        } else if let Action::Delete(_) = event.action {
+            known.dropped_deletion = Some((arrival.partition, arrival.offset));
+            None
         } else {
-            cx.map(Self::ROWS).remove(&key);
-            cx.map(Self::DELETED).insert(&key, &position);
-        }
-        let change = |value| Outcome::Change(Change { key, value, time_us });
+            return Ok(Vec::new());
+        };
+        keys.put(key, home, &known);
+        let change = |value| Outcome::Change(Change { key: key.clone(), value, time_us: known.time_us });
         Ok(match value {
-            Ok(value) => vec![change(value)],
-            Err(reason) => {
+            None => Vec::new(),
+            Some(Ok(value)) => vec![change(value)],
+            Some(Err(reason)) => {
+                let Arrival { partition, offset, .. } = arrival;
                 vec![change(None), Outcome::Unreadable { stream: self.stream.clone(), partition, offset, reason }]
             }
         })
     }
 
-    /// Gives what to keep of the row, and its value or why it has none.
-    #[expect(clippy::type_complexity)]
-    fn fill(&self, columns: &[u8], kept: Option<&Kept>) -> Result<(Bytes, Result<Option<R::Value>, String>), Error> {
-        let (mut columns, mut lacking) = (postcard::from_bytes::<Vec<Field<'_>>>(columns)?, None);
-        for Field(name, cell) in &mut columns {
-            if matches!(cell, Cell::Unreadable(kind) if kind == UNCHANGED) {
-                let earlier: Vec<Field<'_>> =
-                    kept.map(|it| postcard::from_bytes(&it.large)).transpose()?.unwrap_or_default();
-                match earlier.into_iter().find(|it| crate::format::row::is_spelling_of(&it.0, name)) {
-                    Some(Field(_, earlier)) => *cell = earlier,
-                    None => lacking = Some(name.to_string()),
-                }
-            }
+    fn is_old(&self, event: &Event<R::Key>, known: &Known, keys: &mut Keys<'_, '_, R::Key>) -> bool {
+        if known.outdates(event) {
+            return true;
         }
-        let may_be_large = |it: &&Field<'_>| {
-            matches!(
-                it.1,
-                Cell::Text(_) | Cell::Untyped(_) | Cell::Json(_) | Cell::Bytes(_) | Cell::List(_) | Cell::Fields(_)
-            )
-        };
-        let large = postcard::to_stdvec(&Vec::from_iter(columns.iter().filter(may_be_large)))?;
-        let value = self.rows.value(Row::new(&Cell::Fields(columns), &Conventions::default()));
-        let explain = |error: Error| match lacking {
-            Some(name) => format!(
-                "Debezium has left out the large column `{name}` as unchanged, and the job has no earlier row with this key; \
-                 give the table REPLICA IDENTITY FULL"
-            ),
-            None => {
-                error.to_string().replace("say which it is in, as with --time-zone UTC", "read it as a time with none")
-            }
-        };
-        Ok((large.into(), value.map(Some).map_err(explain)))
+        let truncation = event.table.and_then(|_| keys.last_truncation(event.table)).filter(|it| it.outdates(event));
+        truncation.inspect(|it| self.expect_order(event, it.partition)).is_some()
     }
 
-    /// Rows that were written after it may have come before it, through other partitions.
-    fn truncate(truncation: Position, shard: &mut Shard, cx: &mut StateContext<String>) -> Outcomes<R> {
-        if shard.truncation.is_some_and(|last| truncation.is_through(last)) {
-            return Vec::new();
+    /// Versions that have overtaken one another cannot be put right afterwards, as a table's last rows can.
+    fn expect_order(&self, event: &Event<R::Key>, partition_of_later: u32) {
+        if self.is_timed && !event.is_counted && partition_of_later != event.arrival.partition {
+            stop(&self.stream, event.arrival.partition, event.arrival.offset, PASSED_TRUNCATION);
         }
-        shard.truncation = Some(truncation);
-        // An export's row has only a time, and may be newer than a truncation that the topic still has.
-        let is_later =
-            |row: Position| truncation.is_through(row) || row.lsn.is_none() && row.time_us > truncation.time_us;
-        let gone =
-            Vec::from_iter(cx.map(Self::ROWS).iter().map(|(key, it)| (key, it.position)).filter(|it| !is_later(it.1)));
-        let delete = |(key, last): (R::Key, Position)| {
-            let time_us = last.time_us.max(truncation.time_us);
-            cx.map(Self::ROWS).remove(&key);
-            // The key's next version must not seem to be earlier than this deletion.
-            if time_us > truncation.time_us {
-                cx.map(Self::DELETED).insert(&key, &last);
+    }
+
+    /// Whether this old message came after the row from which the key's was filled in.
+    fn shows_wrong_loan(event: &Event<R::Key>, known: &Known) -> bool {
+        let Some((partition, place)) = known.row.as_ref().and_then(|row| row.lender) else { return false };
+        let is_repeat = event.place.zip(place).is_some_and(|(own, lenders)| own.is_through(lenders));
+        matches!(event.action, Action::Write(..)) && event.arrival.partition == partition && !is_repeat
+    }
+
+    /// Makes it the key's last message. Gives the key's new value, unless it is a tombstone that changes nothing.
+    fn take_in(
+        &self,
+        event: &Event<R::Key>,
+        known: &mut Known,
+        keys: &mut Keys<'_, '_, R::Key>,
+    ) -> Result<Option<Value<R>>, Error> {
+        let Arrival { partition, offset, written_us, spelling, .. } = event.arrival;
+        let (row, value) = match &event.action {
+            Action::Write(_, operation, columns) => {
+                let (row, value) = self.write(event, *operation, postcard::from_bytes(columns)?, known, keys)?;
+                (Some(row), Some(value))
+            }
+            Action::Unreadable(_, reason) => (None, Some(Err(reason.clone()))),
+            Action::Delete(_) if known.row.as_ref().is_some_and(|row| row.doubled_us == Some(event.time_us)) => {
+                stop(&self.stream, partition, offset, TWO_ROWS)
+            }
+            // The job's tables may have a row that this stage has never seen, from an import.
+            Action::Tombstone(_) if known.row.is_none() && known.last.is_some() => (None, None),
+            _ => (None, Some(Ok(None))),
+        };
+        let origin = match event.action {
+            Action::Write(_, Operation::Export, _) => Origin::Export,
+            Action::Write(_, Operation::Snapshot, _) => Origin::Snapshot,
+            _ if event.place.is_some() => Origin::Log,
+            _ => Origin::Other,
+        };
+        if origin == Origin::Log || origin == Origin::Other && value.is_some() {
+            known.place = event.place;
+        }
+        if value.is_some() {
+            known.time_us = known.time_us.max(event.time_us);
+        }
+        let offset = (origin != Origin::Export).then_some(offset);
+        known.stamp = event.arrival.stamp().after(known.stamp).unwrap_or(known.stamp);
+        (known.row, known.last) = (row, Some(Applied { origin, partition, offset, written_us, spelling }));
+        Ok(value)
+    }
+
+    fn write(
+        &self,
+        event: &Event<R::Key>,
+        operation: Operation,
+        columns: Columns<'_>,
+        known: &Known,
+        keys: &mut Keys<'_, '_, R::Key>,
+    ) -> Result<(KeptRow, Value<R>), Error> {
+        let filled =
+            columns.fill(if operation == Operation::Update { known.row_before(event) } else { Earlier::Unknown })?;
+        let mut row = KeptRow { large: filled.large, table: event.table, lender: None, doubled_us: None };
+        if operation == Operation::Insert && known.is_doubled_by(event) {
+            row.doubled_us = Some(event.time_us);
+        }
+        if let Some((former, last)) = known.row.as_ref().zip(known.last).filter(|_| operation == Operation::Update) {
+            row.doubled_us = former.doubled_us.filter(|it| *it == event.time_us);
+            if filled.is_borrowed {
+                let has_moved = last.origin != Origin::Export && last.partition != event.arrival.partition;
+                row.lender = if has_moved { Some((last.partition, known.place)) } else { former.lender };
+                keys.note_obstacle(Obstacle::BorrowedColumn);
+            }
+        }
+        let value = self.rows.value(Row::new(&filled.row, &Conventions::default()));
+        let explain = |error: Error| {
+            let plainly = "read it as a time with none";
+            filled
+                .doubt
+                .unwrap_or_else(|| error.to_string().replace("say which it is in, as with --time-zone UTC", plainly))
+        };
+        Ok((row, value.map(Some).map_err(explain)))
+    }
+
+    /// Even a repeat is applied, since a row that it wrongly deletes is written again after it.
+    fn truncate(&self, event: &Event<R::Key>, keys: &mut Keys<'_, '_, R::Key>) -> Outcomes<R> {
+        let Arrival { partition, written_us, .. } = event.arrival;
+        let truncation =
+            Truncation { table: event.table, place: event.place, time_us: event.time_us, partition, written_us };
+        let last = keys.last_truncation(event.table);
+        let is_first_copy = last.is_none_or(|last| last.place.is_none() || last.place != event.place);
+        match last.filter(|last| is_first_copy && last.outdates(event)) {
+            Some(later) => self.expect_order(event, later.partition),
+            None => keys.note_truncation(truncation),
+        }
+
+        let expect_order = |known: &Known| {
+            let is_later = event.place.zip(known.place).is_some_and(|(own, keys)| own.is_through(keys));
+            let is_own = known.row.as_ref().is_none_or(|row| row.table.is_none_or(|table| Some(table) == event.table));
+            if let Some(last) = known.last.filter(|_| is_first_copy && is_later && is_own) {
+                self.expect_order(event, last.partition);
+            }
+        };
+        if self.is_timed {
+            keys.each_deletion(|known| expect_order(&known));
+        }
+        let mut gone = Vec::new();
+        keys.each_row(|key, home, known| {
+            expect_order(&known);
+            gone.extend((!truncation.spares(&known, event.is_counted)).then_some((key, home, known.time_us)));
+        });
+        let delete = |(key, home, last_us): (R::Key, _, u64)| {
+            let time_us = last_us.max(truncation.time_us);
+            // The key's next version must not seem to be earlier than this deletion, nor be taken for the export's.
+            if time_us > truncation.time_us || event.is_counted {
+                let last = Applied {
+                    origin: Origin::Other,
+                    partition,
+                    offset: None,
+                    written_us,
+                    spelling: Default::default(),
+                };
+                keys.put(&key, Some(home), &Known { time_us, last: Some(last), ..Known::default() });
+            } else {
+                keys.remove(&key, home);
             }
             Outcome::Change(Change { key, value: None, time_us })
         };
         gone.into_iter().map(delete).collect()
     }
 }
-
-#[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_debezium_rows: Shard, Kept);

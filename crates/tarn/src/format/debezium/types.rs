@@ -1,7 +1,8 @@
 //! What Kafka Connect's plain values stand for. Its schemas name that, in JSON and within Avro's.
 
+use super::commit::Database;
 use crate::Error;
-use crate::format::row::{Cell, Field};
+use crate::format::row::{Cell, Field, is_spelling_of};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bumpalo::Bump;
 use jiff::SignedDuration;
@@ -15,6 +16,10 @@ const DEPTH_MAX: usize = 6;
 /// As in PostgreSQL.
 const SCALES: std::ops::RangeInclusive<i64> = -1000..=16383;
 
+/// What Debezium writes for PostgreSQL's `infinity` and `-infinity`. A snapshot has other dates than a change.
+const INFINITE_TIMESTAMPS_US: [i64; 2] = [9_223_372_036_825_200_000, -9_223_372_036_832_400_000];
+const INFINITE_DATES: [i64; 4] = [-2_147_472_692, -2_147_472_691, -622_191_234, -625_821_272];
+
 /// What Debezium writes for a large column that has not changed.
 const PLACEHOLDER: &str = "__debezium_unavailable_value";
 const PLACEHOLDER_IN_BASE64: &str = "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==";
@@ -25,7 +30,10 @@ const PLACEHOLDER_AS_HSTORE: &str = r#"{"__debezium_unavailable_value":"__debezi
 pub(super) enum Type {
     /// It stands for itself.
     Plain,
+    /// The same, but Debezium has no placeholder for a list of it.
+    PlainWithoutPlaceholder,
     Bytes,
+    Bits,
     Json,
     /// With its scale.
     Decimal(i64),
@@ -39,6 +47,10 @@ pub(super) enum Type {
     List(Box<Type>),
     /// Any other field is plain.
     Fields(BTreeMap<String, Type>),
+    /// A listed type that is the first of these, except in the databases that follow.
+    Listed(Box<Type>, Vec<(Database, Type)>),
+    /// A listed `timestamp` from a database that has none, whose unit is anyone's guess.
+    UnknownUnit,
 }
 
 /// The records of Avro schemas, by their names without namespaces.
@@ -76,6 +88,9 @@ impl Type {
             ("time.NanoTime", _) => Type::Time(1),
             ("time.MicroDuration", _) => Type::Duration(1000),
             ("time.NanoDuration", _) => Type::Duration(1),
+            ("data.Bits", _) => Type::Bits,
+            ("time.ZonedTimestamp" | "time.ZonedTime" | "data.Enum", _) => Type::PlainWithoutPlaceholder,
+            _ if *own("type") == "int16" => Type::PlainWithoutPlaceholder,
             (_, "bytes") => Type::Bytes,
             (_, "array") => Type::List(within(&schema["items"]).into()),
             (_, kind @ ("struct" | "record")) => {
@@ -89,7 +104,7 @@ impl Type {
         }
     }
 
-    /// That of a row with these columns, which are written as in PostgreSQL's `CREATE TABLE`.
+    /// That of a row with these columns, which are written as in their database's `CREATE TABLE`.
     pub fn of_declared(columns: &str) -> Result<Type, Error> {
         let mut depth = 0;
         let is_between = |letter| {
@@ -101,11 +116,11 @@ impl Type {
             let words = String::from_iter(kind.to_ascii_lowercase().split_whitespace());
             let kind = Type::of_words(&words).ok_or_else(|| {
                 format!(
-                    "the column `{column}` has no type that Debezium encodes; list only those of numeric, date, \
-                     timestamp, time, interval, json, jsonb and bytea, and arrays of them"
+                    "the column `{column}` has no type that Debezium encodes; list only those of numeric, number, money, date, \
+                     timestamp, datetime, datetime2, time, interval, json, jsonb, bytea, blob and binary, and arrays of them"
                 )
             })?;
-            Ok((name.trim_matches('"').to_owned(), kind))
+            Ok((name.trim_matches(['"', '`', '[', ']']).to_owned(), kind))
         };
         let columns = columns.split(is_between).map(str::trim).filter(|it| !it.is_empty());
         columns.map(declared).collect::<Result<_, Error>>().map(Type::Fields)
@@ -113,32 +128,63 @@ impl Type {
 
     fn of_words(words: &str) -> Option<Type> {
         if let Some(item) = words.strip_suffix("[]") {
-            return Some(Type::List(Type::of_words(item)?.into()));
+            return Some(Type::List(Type::of_words(item)?.in_database(Database::Postgres).clone().into()));
         }
         let words = words.strip_suffix("withouttimezone").unwrap_or(words);
+        let words = words.strip_suffix("(max)").unwrap_or(words);
         let (name, sizes) = words.strip_suffix(')').and_then(|it| it.split_once('(')).unwrap_or((words, ""));
         let sizes: Vec<i64> = sizes.split_terminator(',').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let listed = |usual: Type, others: &[Database], theirs: Type| {
+            Type::Listed(usual.into(), others.iter().map(|it| (*it, theirs.clone())).collect())
+        };
+        use Database::{MySql, Oracle, SqlServer};
         Some(match (name, &sizes[..]) {
-            ("numeric" | "decimal", []) => Type::VariableDecimal,
-            ("numeric" | "decimal", [_]) => Type::Decimal(0),
-            ("numeric" | "decimal", [_, scale]) => Type::Decimal(*scale),
-            ("date", []) => Type::Date,
-            ("timestamp", [0..=3]) => Type::Timestamp(1_000_000),
-            ("timestamp", [] | [4..=6]) => Type::Timestamp(1000),
-            ("time", [0..=3]) => Type::Time(1_000_000),
-            ("time", [] | [4..=6]) => Type::Time(1000),
+            ("numeric" | "decimal", []) => listed(Type::VariableDecimal, &[MySql, SqlServer, Oracle], Type::Decimal(0)),
+            ("number", []) => Type::VariableDecimal,
+            ("numeric" | "decimal" | "number", [_]) => Type::Decimal(0),
+            ("numeric" | "decimal" | "number", [_, scale]) => Type::Decimal(*scale),
+            ("money", []) => listed(Type::Decimal(2), &[SqlServer], Type::Decimal(4)),
+            ("smallmoney", []) => Type::Decimal(4),
+            ("date", []) => listed(Type::Date, &[Oracle], Type::Timestamp(1_000_000)),
+            ("timestamp", []) => listed(Type::Timestamp(1000), &[MySql, SqlServer], Type::UnknownUnit),
+            ("datetime" | "smalldatetime", []) => Type::Timestamp(1_000_000),
+            ("datetime2", []) => Type::Timestamp(1),
+            ("timestamp" | "datetime" | "datetime2", [digits]) => Type::Timestamp(unit_ns(*digits)?),
+            ("time", []) => listed(Type::Time(1000), &[SqlServer], Type::Time(1)),
+            ("time", [0..=3]) => listed(Type::Time(1_000_000), &[MySql], Type::Time(1000)),
+            ("time", [digits]) => Type::Time(unit_ns(*digits)?),
             ("interval", []) => Type::Duration(1000),
             ("json" | "jsonb", []) => Type::Json,
-            ("bytea", []) => Type::Bytes,
+            ("bytea" | "blob" | "tinyblob" | "mediumblob" | "longblob" | "binary" | "varbinary" | "raw", [] | [_]) => {
+                Type::Bytes
+            }
             _ => return None,
         })
     }
 
+    /// For a message that names no database.
     pub fn field(&self, name: &str) -> &Type {
+        self.column(name, Database::Other)
+    }
+
+    pub fn column(&self, name: &str, database: Database) -> &Type {
         let Type::Fields(fields) = self else { return &Type::Plain };
-        // A declared column's name is the same in any case, as it is in SQL.
-        let in_any_case = || fields.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map(|it| it.1);
-        fields.get(name).or_else(in_any_case).unwrap_or(&Type::Plain)
+        // A listed column is matched as the job's fields are.
+        let in_any_spelling = || fields.iter().find(|it| is_spelling_of(it.0, name)).map(|it| it.1);
+        fields.get(name).or_else(in_any_spelling).map_or(&Type::Plain, |it| it.in_database(database))
+    }
+
+    fn in_database(&self, database: Database) -> &Type {
+        let Type::Listed(usual, others) = self else { return self };
+        others.iter().find(|it| it.0 == database).map_or(usual, |it| &it.1)
+    }
+
+    /// Whether Debezium writes a null where a large value of it has not changed.
+    pub fn has_no_placeholder(&self) -> bool {
+        match self {
+            Type::List(item) => !matches!(**item, Type::Plain | Type::Bytes | Type::Json | Type::Date),
+            _ => matches!(self, Type::Decimal(_) | Type::VariableDecimal | Type::Bits),
+        }
     }
 
     pub fn field_names(&self) -> impl Iterator<Item = &String> {
@@ -148,9 +194,18 @@ impl Type {
     /// What `cell` stands for. One that makes no sense is unreadable, which matters only if the job wants it.
     pub fn read<'a>(&self, cell: Cell<'a>, arena: &'a Bump) -> Cell<'a> {
         let read = match (self, cell) {
-            (Type::Plain, cell) | (_, cell @ Cell::Null) => Some(cell),
+            (Type::Plain | Type::PlainWithoutPlaceholder, cell) | (_, cell @ Cell::Null) => Some(cell),
+            // MySQL's `timestamp` is text with a zone.
+            (Type::Timestamp(_) | Type::UnknownUnit, cell @ Cell::Text(_)) => Some(cell),
+            (Type::Timestamp(1000), cell) if let Some(text) = infinity(&cell, &INFINITE_TIMESTAMPS_US) => Some(text),
+            (Type::Timestamp(1_000_000), cell)
+                if let Some(text) = infinity(&cell, &INFINITE_TIMESTAMPS_US.map(|it| it / 1000)) =>
+            {
+                Some(text)
+            }
+            (Type::Date, cell) if let Some(text) = infinity(&cell, &INFINITE_DATES) => Some(text),
             (Type::Json, Cell::Text(text)) => Some(Cell::Json(text)),
-            (Type::Bytes, cell) => bytes_of(&cell, arena).map(Cell::Bytes),
+            (Type::Bytes | Type::Bits, cell) => bytes_of(&cell, arena).map(Cell::Bytes),
             // So `decimal.format=NUMERIC` has it.
             (Type::Decimal(_), Cell::Number(digits)) => Some(Cell::Text(digits.into())),
             (Type::Decimal(scale), cell) => bytes_of(&cell, arena).and_then(|it| decimal(it, *scale)),
@@ -226,9 +281,23 @@ fn decimal(unscaled: &[u8], scale: i64) -> Option<Cell<'static>> {
     Some(Cell::Text(text.into()))
 }
 
+/// The unit of a time with so many digits after its seconds.
+fn unit_ns(digits: i64) -> Option<i128> {
+    [(0..=3, 1_000_000), (4..=6, 1000), (7..=9, 1)].into_iter().find(|it| it.0.contains(&digits)).map(|it| it.1)
+}
+
+/// As an export spells it.
+fn infinity(cell: &Cell<'_>, numbers: &[i64]) -> Option<Cell<'static>> {
+    let sign = numbers.iter().position(|it| Some(*it) == integer_of(cell))?;
+    Some(Cell::Text(["infinity", "-infinity"][sign % 2].into()))
+}
+
+/// PostgreSQL's may be 24:00, and MySQL's may be negative or have hundreds of hours.
 fn time_of_day(time_ns: i128) -> Option<Cell<'static>> {
-    let time = Time::midnight().checked_add(SignedDuration::try_from_nanos_i128(time_ns)?).ok()?;
-    Some(Cell::Text(time.to_string().into()))
+    const HOUR_NS: i128 = 3_600_000_000_000;
+    let (sign, hours, rest_ns) = (if time_ns < 0 { "-" } else { "" }, time_ns.abs() / HOUR_NS, time_ns.abs() % HOUR_NS);
+    let rest = Time::midnight().checked_add(SignedDuration::try_from_nanos_i128(rest_ns)?).ok()?.to_string();
+    (hours < 839).then(|| Cell::Text(format!("{sign}{hours:02}{}", rest.strip_prefix("00").unwrap_or(&rest)).into()))
 }
 
 /// Whether it stands for a large value that has not changed. Debezium spells that in each type's own way.

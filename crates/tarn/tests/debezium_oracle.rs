@@ -1,13 +1,13 @@
 //! Random histories of a database, of Debezium and of Kafka. The job's table must end equal to the database's, unless the job
 //! stops for a reason that the manual gives. `TARN_HISTORIES=N` tries more of them.
 
-use crate::*;
 use fastrand::Rng;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, VecDeque};
 use tarn::Job;
 use tarn::format::{Debezium, Json, RawMessage};
+use tarn::testing::TestRun;
 
 const KEYS: u8 = 5;
 const UNCHANGED: &str = "__debezium_unavailable_value";
@@ -113,7 +113,9 @@ impl Database {
             "postgresql" => json!({"lsn": lsn}),
             "mysql" => json!({"server_id": 1, "file": format!("binlog.{:06}", lsn / 20), "pos": lsn % 20, "row": 0}),
             "oracle" => json!({"commit_scn": (lsn / 4).to_string(), "scn": (lsn / 2).to_string()}),
-            _ => json!({"commit_lsn": format!("00000031:{:08x}:0003", lsn / 4), "change_lsn": format!("00000031:{lsn:08x}:0002")}),
+            _ => {
+                json!({"commit_lsn": format!("00000031:{:08x}:0003", lsn / 4), "change_lsn": format!("00000031:{lsn:08x}:0002")})
+            }
         };
         (source["connector"], source["table"]) = (self.mix.connector.into(), table.into());
         match self.mix.coarse_times {
@@ -219,7 +221,8 @@ fn connect(database: &Database, random: &mut Rng) -> Topic {
             let time_us = database.time_us + 1_000_000;
             for (key, row) in &log[shown - 1].table {
                 let (connector, table) = (mix.connector, mix.table_of(*key));
-                let source = json!({"connector": connector, "table": table, "ts_us": time_us, "snapshot": "incremental"});
+                let source =
+                    json!({"connector": connector, "table": table, "ts_us": time_us, "snapshot": "incremental"});
                 write(Some(*key), json!({"op": "r", "after": row, "source": source}), random);
             }
         }
@@ -250,7 +253,12 @@ fn job() -> Job {
 }
 
 /// Gives what the job has made of the topic.
-fn read(run: &mut TestRun, mut topic: Topic, mix: Mix, random: &mut Rng) -> Result<Vec<(u8, Option<Row>)>, tarn::Error> {
+fn read(
+    run: &mut TestRun,
+    mut topic: Topic,
+    mix: Mix,
+    random: &mut Rng,
+) -> Result<Vec<(u8, Option<Row>)>, tarn::Error> {
     let mut gap_ends = [None; 3];
     while let Some(partition) = random.choice(Vec::from_iter((0..3).filter(|it| !topic[*it].is_empty()))) {
         let unread = &mut topic[partition];
@@ -262,7 +270,7 @@ fn read(run: &mut TestRun, mut topic: Topic, mix: Mix, random: &mut Rng) -> Resu
         }
         run.step()?;
     }
-    Ok(take(run, "out"))
+    run.take("out").iter().map(|message| Ok(serde_json::from_slice(&message.value)?)).collect()
 }
 
 /// Gives whether the job has stopped, or else what is wrong.
@@ -272,7 +280,8 @@ fn check(seed: u64) -> Result<bool, String> {
     let database = Database::run(mix, random);
     let topic = connect(&database, random);
     let mut follow = || {
-        let mut run = if seed.is_multiple_of(50) { TestRun::with_faults(job(), 3, seed) } else { TestRun::new(job(), 3) }?;
+        let mut run =
+            if seed.is_multiple_of(50) { TestRun::with_faults(job(), 3, seed) } else { TestRun::new(job(), 3) }?;
         let changes = read(&mut run, topic.clone(), mix, random)?;
         if mix.reads_again { read(&mut run.restart_as(job(), 3)?, topic.clone(), mix, random) } else { Ok(changes) }
     };
@@ -287,7 +296,10 @@ fn check(seed: u64) -> Result<bool, String> {
         own.dedup();
         let mut versions = database.log.iter().map(|it| it.table.get(&key));
         if own.last().copied().flatten() != database.table.get(&key) {
-            return Err(format!("{mix:?}: key {key} should end as {:?}, but has had {own:?}", database.table.get(&key)));
+            return Err(format!(
+                "{mix:?}: key {key} should end as {:?}, but has had {own:?}",
+                database.table.get(&key)
+            ));
         }
         if mix.is_plain() && !own.iter().all(|row| versions.any(|it| it == *row)) {
             return Err(format!("{mix:?}: key {key} has gone back in {own:?}"));
@@ -301,11 +313,13 @@ fn a_table_ends_equal_to_its_database_or_the_job_stops_and_says_why() {
     let count = std::env::var("TARN_HISTORIES").map_or(200, |count| count.parse().unwrap());
     let threads = std::thread::available_parallelism().unwrap().get();
     let outcomes = std::thread::scope(|scope| {
-        let share = |first| move || Vec::from_iter((first as u64..count).step_by(threads).map(|seed| (seed, check(seed))));
+        let share =
+            |first| move || Vec::from_iter((first as u64..count).step_by(threads).map(|seed| (seed, check(seed))));
         let running = Vec::from_iter((0..threads).map(|first| scope.spawn(share(first))));
         Vec::from_iter(running.into_iter().flat_map(|it| it.join().unwrap()))
     });
-    let wrong = Vec::from_iter(outcomes.iter().filter_map(|(seed, it)| Some(format!("seed {seed}: {}", it.as_ref().err()?))));
+    let wrong =
+        Vec::from_iter(outcomes.iter().filter_map(|(seed, it)| Some(format!("seed {seed}: {}", it.as_ref().err()?))));
     let stops = outcomes.iter().filter(|(_, it)| *it == Ok(true)).count();
     println!("of {count} histories, {} went wrong and {stops} stopped the job", wrong.len());
     assert!(wrong.is_empty(), "{}", wrong[..wrong.len().min(5)].join("\n\n"));
