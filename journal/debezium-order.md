@@ -34,7 +34,7 @@ These options were weighed in a model of one partition, with 3,000 histories eac
 
 ## The oracle
 
-`crates/tarn/tests/debezium_oracle.rs` draws a database's transactions, the connector's repeats and snapshots, and Kafka's partitions and compaction, for four databases. The table must end equal to the database, unless the job stops for want of `REPLICA IDENTITY FULL`.
+`crates/tarn/tests/debezium_oracle.rs` draws a database's transactions, the connector's repeats and snapshots, and Kafka's partitions and compaction, for four databases. The table must end equal to the database, unless the job stops for want of `REPLICA IDENTITY FULL`, or because a key is inserted and deleted while a truncation waits in another partition.
 Where every repeat shows that it is one, no key may go back.
 
 RESULTS
@@ -49,6 +49,7 @@ A row costs about 45 bytes more. Format 28 left a key's deletion beside its next
 | guess | what was found |
 | --- | --- |
 | `--start-at` must clear the stage's places | The offsets already show that a message is read again, so nothing has to tell the stage |
+| A dropped repeat need leave no trace | If the topic is read again, compaction may have left only that copy. The oracle found this |
 | The boundary of a backfill need only judge a tombstone by its message's time | That [loses the row](bugs/clients-513-a-tombstone-before-until.md) of a key that is deleted and inserted just before `--until` |
 | An update whose `before` has a column has no placeholder in it | `before` has defaults for the columns that a replica identity lacks |
 | After a gap, no earlier row may ever fill a column | Only messages that were in the partition at the gap can have replaced one. The wider rule would have stopped jobs for good after any first load |

@@ -286,9 +286,11 @@ fn check(seed: u64) -> Result<bool, String> {
         if mix.reads_again { read(&mut run.restart_as(job(), 3)?, topic.clone(), mix, random) } else { Ok(changes) }
     };
     let may_lack_last_row = mix.large_columns && (mix.compaction || !mix.is_plain());
+    let may_await_truncation = mix.truncations && (mix.partitions > 1 || mix.adds_partition);
     let changes = match follow() {
         Ok(changes) => changes,
         Err(error) if may_lack_last_row && error.to_string().contains("REPLICA IDENTITY FULL") => return Ok(true),
+        Err(error) if may_await_truncation && error.to_string().contains("has yet to arrive") => return Ok(true),
         Err(error) => return Err(format!("{mix:?}: {error}")),
     };
     for key in 0..KEYS {

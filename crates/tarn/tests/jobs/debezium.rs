@@ -352,8 +352,9 @@ fn a_change_has_the_time_of_its_commit_and_an_incremental_snapshot_moves_no_wate
     };
     let row = from(1, "r", json!({"snapshot": "incremental", "ts_ms": start_ms + 50}));
     let commit = from(2, "c", json!({"connector": "oracle", "ts_ms": start_ms + 1, "commit_ts_ms": start_ms + 7}));
-    feed(&mut run, [row, commit])?;
-    assert_eq!(take::<(u64, bool)>(&mut run, "out"), [(50_000, false), (7000, false)]);
+    let same_row = RawMessage { key: commit.key.clone(), ..row.clone() };
+    feed(&mut run, [row, commit, same_row, from(2, "d", json!({"ts_ms": start_ms + 8}))])?;
+    assert_eq!(take::<(u64, bool)>(&mut run, "out"), [(50_000, false), (7000, false), (8000, false)]);
     Ok(())
 }
 

@@ -26,7 +26,7 @@ pub(super) struct Event<K> {
     /// That of its commit. A tombstone, and a message that cannot be read, have only that of their message.
     pub time_us: u64,
     /// Whether no commit that is still to come is earlier than that, within the source's lag.
-    moves_watermark: bool,
+    pub moves_watermark: bool,
     pub is_time_coarse: bool,
     /// Only a change from the database's log has one.
     pub place: Option<Place>,

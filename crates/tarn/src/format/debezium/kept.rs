@@ -50,8 +50,16 @@ pub(super) struct Known {
     pub last: Option<Applied>,
     /// It decides between partitions.
     pub stamp: Stamp,
-    /// The partition and offset of a deletion that was dropped, whose tombstone is as old.
-    pub dropped_deletion: Option<(u32, u64)>,
+    /// The last message that was dropped.
+    pub dropped: Option<Dropped>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Dropped {
+    pub partition: u32,
+    pub offset: u64,
+    /// If so, its tombstone is as old.
+    pub is_deletion: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,13 +72,15 @@ pub(super) struct KeptRow {
     pub lender: Option<(u32, Option<Place>)>,
     /// The time of the commit in which it was inserted, if the key had a row then.
     pub doubled_us: Option<u64>,
+    /// A hash of its columns, if the source is timed and the job could read them.
+    pub digest: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Applied {
     pub origin: Origin,
     pub partition: u32,
-    /// An export's row has none, and format 28 kept none.
+    /// Or that of a later one in its partition that was dropped. An export's row has none, and format 28 kept none.
     pub offset: Option<u64>,
     pub written_us: u64,
     pub spelling: Spelling,
@@ -137,7 +147,7 @@ impl Position {
             None => Origin::Export,
         };
         let last = Applied { origin, partition, offset: None, written_us: time_us, spelling: Spelling::default() };
-        let row = large.map(|large| KeptRow { large, table: None, lender: None, doubled_us: None });
+        let row = large.map(|large| KeptRow { large, table: None, lender: None, doubled_us: None, digest: None });
         Known { row, place, time_us, last: Some(last), ..Known::default() }
     }
 }

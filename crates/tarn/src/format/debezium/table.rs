@@ -7,20 +7,21 @@ use super::DebeziumRows;
 use super::columns::{Columns, Earlier};
 use super::commit::Place;
 use super::event::{Action, Arrival, Event, Operation, stop};
-use super::kept::{Applied, KeptRow, Keys, Known, Obstacle, Origin, Truncation};
+use super::kept::{Applied, Dropped, KeptRow, Keys, Known, Obstacle, Origin, Truncation};
 use crate::format::Row;
 use crate::format::row::Conventions;
 use crate::{Change, Error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 const PASSED_TRUNCATION: &str = "a truncation and a change in another partition have passed each other, which leaves their \
                                  versions in doubt. A table that is truncated and joined as it was needs a topic with one partition";
 const PASSED_COLUMN: &str = "its key has moved to another partition, where a later change has left out a large column that \
                              this one may have written; give the table REPLICA IDENTITY FULL";
-const TWO_ROWS: &str = "it deletes a key that its transaction has given to a second row, as a DEFERRABLE primary key allows, \
-                        and a table by key cannot tell which row is left. If that is the newer one, skip the tombstone after \
-                        this message too";
+const TWO_ROWS: &str = "it deletes a key that its transaction has given to a second row, so a table by key cannot tell which \
+                        row is left. Either the primary key is DEFERRABLE, or a truncation in another partition has yet to \
+                        arrive. If the newer row is left, skip the tombstone after this message too";
 
 /// A change, or the dead letter of one. The two are apart, since a record that fails leaves no trace.
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,6 +46,15 @@ impl Known {
     /// Whether its last message is at or after this one, which shows that the source has been sent back.
     fn has_read(&self, arrival: Arrival) -> bool {
         self.last.is_some_and(|last| last.partition == arrival.partition && last.offset >= Some(arrival.offset))
+            || self.dropped.is_some_and(|it| it.partition == arrival.partition && it.offset >= arrival.offset)
+    }
+
+    /// By the time that the topic is read again, compaction may have left only this message.
+    fn note_dropped(&mut self, Arrival { partition, offset, .. }: Arrival, is_deletion: bool) {
+        self.dropped = Some(Dropped { partition, offset, is_deletion });
+        if let Some(last) = self.last.as_mut().filter(|it| it.partition == partition && it.origin != Origin::Export) {
+            last.offset = Some(offset);
+        }
     }
 
     /// Whether it has had a message that makes this one old.
@@ -59,7 +69,9 @@ impl Known {
         let has_been_passed = event.arrival.stamp().after(self.stamp).is_none() && !is_surely_later;
         has_been_passed
             || match &event.action {
-                Action::Tombstone(_) => offset > 0 && self.dropped_deletion == Some((partition, offset - 1)),
+                Action::Tombstone(_) => self
+                    .dropped
+                    .is_some_and(|it| it.is_deletion && (it.partition, it.offset + 1) == (partition, offset)),
                 // It may have waited for the deletion, and been committed within the same millisecond.
                 Action::Write(_, Operation::Insert, _) if event.is_time_coarse && self.row.is_none() => {
                     let is_tied = places.is_some_and(|(own, last)| own.time_us == last.time_us);
@@ -136,7 +148,7 @@ impl<R: DebeziumRows> Table<R> {
         let is_export = matches!(event.action, Action::Write(_, Operation::Export, _));
         if !is_export && known.has_read(arrival) {
             let last = known.last.map(|last| Applied { origin: Origin::Other, ..last });
-            known = Known { row: known.row, last, ..Known::default() };
+            known = Known { row: known.row.map(|row| KeptRow { digest: None, ..row }), last, ..Known::default() };
         }
         let is_elsewhere =
             |last: Applied| last.partition != arrival.partition || last.spelling.differs(arrival.spelling);
@@ -149,8 +161,8 @@ impl<R: DebeziumRows> Table<R> {
         } else if Self::shows_wrong_loan(event, &known) {
             known.row = None;
             Some(Err(PASSED_COLUMN.to_owned()))
-        } else if let Action::Delete(_) = event.action {
-            known.dropped_deletion = Some((arrival.partition, arrival.offset));
+        } else if home.is_some() || matches!(event.action, Action::Delete(_)) {
+            known.note_dropped(arrival, matches!(event.action, Action::Delete(_)));
             None
         } else {
             return Ok(Vec::new());
@@ -189,7 +201,7 @@ impl<R: DebeziumRows> Table<R> {
         matches!(event.action, Action::Write(..)) && event.arrival.partition == partition && !is_repeat
     }
 
-    /// Makes it the key's last message. Gives the key's new value, unless it is a tombstone that changes nothing.
+    /// Makes it the key's last message. Gives the key's new value, unless it has no new version.
     fn take_in(
         &self,
         event: &Event<R::Key>,
@@ -200,7 +212,10 @@ impl<R: DebeziumRows> Table<R> {
         let (row, value) = match &event.action {
             Action::Write(_, operation, columns) => {
                 let (row, value) = self.write(event, *operation, postcard::from_bytes(columns)?, known, keys)?;
-                (Some(row), Some(value))
+                // An incremental snapshot's time is after commits that are still to come, which must not seem to be later.
+                let is_unchanged = row.digest.is_some() && known.row.as_ref().is_some_and(|it| it.digest == row.digest);
+                let is_version = event.moves_watermark || !is_unchanged;
+                (Some(row), is_version.then_some(value))
             }
             Action::Unreadable(_, reason) => (None, Some(Err(reason.clone()))),
             Action::Delete(_) if known.row.as_ref().is_some_and(|row| row.doubled_us == Some(event.time_us)) => {
@@ -238,7 +253,7 @@ impl<R: DebeziumRows> Table<R> {
     ) -> Result<(KeptRow, Value<R>), Error> {
         let filled =
             columns.fill(if operation == Operation::Update { known.row_before(event) } else { Earlier::Unknown })?;
-        let mut row = KeptRow { large: filled.large, table: event.table, lender: None, doubled_us: None };
+        let mut row = KeptRow { large: filled.large, table: event.table, lender: None, doubled_us: None, digest: None };
         if operation == Operation::Insert && known.is_doubled_by(event) {
             row.doubled_us = Some(event.time_us);
         }
@@ -251,6 +266,9 @@ impl<R: DebeziumRows> Table<R> {
             }
         }
         let value = self.rows.value(Row::new(&filled.row, &Conventions::default()));
+        if self.is_timed && value.is_ok() {
+            row.digest = Some(xxh3_64(&postcard::to_stdvec(&filled.row)?));
+        }
         let explain = |error: Error| {
             let plainly = "read it as a time with none";
             filled
