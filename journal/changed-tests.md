@@ -818,4 +818,5 @@ Somebody who wrote none of them read every change to an existing test between th
 | test | change | why |
 | --- | --- | --- |
 | `a_message_that_could_be_any_rows_stops_…` | Its truncation lacks a time, where it lacked an `lsn` | A truncation [needs no `lsn` now](bugs/reports-507-truncations-of-other-databases.md). The oracle checks those of three other databases |
+| `what_is_not_known_is_asked_for` | Its type that cannot be listed is `inet`, where it was `money` | Debezium encodes `money`, so that can be listed now |
 | `Topics` in `test_tombstones.py` | It has helpers for more topics | No test's steps or limits have changed |

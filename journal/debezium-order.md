@@ -17,7 +17,7 @@ Applying a repeat is wrong for a moment, since Kafka Connect repeats all later c
 | A place is a change's own time and place in the log. At an equal `lsn`, a write follows a deletion | clients-501, 510 |
 | A change is dropped only if both numbers are no later than the key's place, or than its table's last truncation | A clock that is set back, or a restored database, loses changes |
 | A snapshot's row is applied, and leaves the place as it is | clients-504 |
-| A message with no place that deletes a row clears the place. A tombstone is dropped only right after a dropped deletion | clients-517 |
+| A message with no place that deletes a row clears the place. A tombstone is dropped only if the key's last message was a dropped deletion, with no gap since | clients-517 |
 | A truncation is never dropped. It deletes each of its table's rows that is not surely later | clients-503, 506 |
 | Between partitions the timestamps decide, unless two places do | clients-505 |
 | A message at or before the key's last offset is being read again, and the key starts afresh | clients-508 |
@@ -50,6 +50,7 @@ A row costs about 45 bytes more. Format 28 left a key's deletion beside its next
 | --- | --- |
 | `--start-at` must clear the stage's places | The offsets already show that a message is read again, so nothing has to tell the stage |
 | A dropped repeat need leave no trace | If the topic is read again, compaction may have left only that copy. The oracle found this |
+| A repeated tombstone is at the offset right after its deletion | Not if other keys' messages come between, as an older test has them. Only a gap leaves a doubt |
 | The boundary of a backfill need only judge a tombstone by its message's time | That [loses the row](bugs/clients-513-a-tombstone-before-until.md) of a key that is deleted and inserted just before `--until` |
 | An update whose `before` has a column has no placeholder in it | `before` has defaults for the columns that a replica identity lacks |
 | After a gap, no earlier row may ever fill a column | Only messages that were in the partition at the gap can have replaced one. The wider rule would have stopped jobs for good after any first load |

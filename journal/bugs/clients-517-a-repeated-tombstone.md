@@ -6,7 +6,7 @@
 
 **Cause.** The tombstone was stored with the insert's position.
 
-**Fix.** A message with no place that deletes a row clears the key's place. A tombstone is dropped only at the offset right after a dropped deletion.
+**Fix.** A message with no place that deletes a row clears the key's place. A tombstone is dropped only after a dropped deletion, with no gap between them.
 
 **Test.** The oracle, `crates/tarn/tests/jobs/debezium_oracle.rs`.
 

@@ -1,14 +1,16 @@
 """A key that is deleted from a compacted topic, whose tombstone Kafka drops before the job has read it."""
 
+import contextlib
 import json
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from known_issues import expect, known_issue, launch, script, settled, stop
-from support import JOBS, PROGRAMS, SERVERS, Launcher, server, wait_for
+from support import JOBS, PROGRAMS, SERVERS, Launcher, reserve_port, server, wait_for
 
 JOB = JOBS / "limits_of_cards.py"
 ADVICE = 'tarn.Job(..., version=1), job.discard("limits", since=1) and job.discard("limit", since=1)'
@@ -232,6 +234,44 @@ def test_a_stopped_job_waits_for_kafka_to_say_whether_it_has_missed_deletions(tm
         assert topics.limit_of("stolen") is None
 
 
+def test_an_upgrade_of_a_stopped_job_whose_processes_are_up_loads_its_table_again(
+    tmp_path: Path, topics: Topics
+) -> None:
+    with contextlib.ExitStack() as stack:
+        etcd = stack.enter_context(server("etcd", tmp_path, int(topics.broker.split(":")[1]) + 5))
+        address = f"127.0.0.1:{stack.enter_context(reserve_port()).getsockname()[1]}"
+
+        def start(version: int, *more: str) -> None:
+            (folder := tmp_path / str(version)).mkdir()
+            path = script(folder, joining("tarn.Changelog(tarn.Text(), int)", f", version={version}"))
+            flags = [
+                topics.flag,
+                f"--etcd={etcd}",
+                f"--checkpoints={tmp_path / 'saved'}",
+                "--workers=2",
+                "--silence=1s",
+            ]
+            roles = {"leader": ["coordinator", f"--http={address}"], "one": ["worker"], "other": ["worker"]}
+            for name, role in roles.items():
+                own = [f"--name={name}", f"--host={name}", f"--dir={tmp_path / name}", "--disk-reserve=1MiB"]
+                process = subprocess.Popen([sys.executable, str(path), *role, *flags, *own, *more])
+                stack.callback(process.wait)
+                stack.callback(process.kill)
+
+        def tarn(*words: str) -> str:
+            command = [str(PROGRAMS / "tarn"), *words, f"--url=http://{address}"]
+            return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+
+        start(0)
+        wait_for(lambda: "running, protected" in tarn("status"))
+        assert topics.limit_of("stolen") == 5000
+        assert "stopped" in tarn("stop")
+        topics.delete_without_trace()
+        start(1, "--upgrade")
+        wait_for(lambda: "running, protected" in tarn("status"))
+        assert [topics.limit_of("stolen"), topics.limit_of("sound")] == [None, 100]
+
+
 def test_a_large_column_is_not_filled_in_across_a_gap(tmp_path: Path, topics: Topics) -> None:
     topics.create("table", *EAGER[:-1])
     topics.kcat("-PK|", "table", change("ann", "trusted", 1))
@@ -261,10 +301,10 @@ def test_no_empty_table_is_filled_from_a_topic_that_has_lost_its_start_unless_th
         subprocess.run([SERVERS, *command], check=True)
         (upgrade := tmp_path / "next").mkdir()
         with pytest.raises(AssertionError, match="has lost all before offset 1"):
-            job.tarn("upgrade", "--", "python", str(script(upgrade, discarding)))
+            job.tarn("upgrade", f"--dir={tmp_path / 'tarn-data'}", "--", "python", str(script(upgrade, discarding)))
         assert topics.limit_of("quiet") == 1
         stop(job)
-    for folder, refused in [(tmp_path, discarding), (upgrade, code)]:
+    for folder, refused in [(tmp_path, discarding), (upgrade, code.replace("limits", "new").replace("out", "other"))]:
         with launch(folder, refused, topics.flag) as job:
             assert "has lost all before offset 1" in settled(job)
     with launch(tmp_path, discarding.replace('name="table"', 'name="table", start="earliest"'), topics.flag) as job:

@@ -98,8 +98,14 @@ impl Stamps {
         self.0[key.index()] = Some(stamp);
     }
 
+    /// As it would be read back once stored, so that a replay finds the same.
     #[inline]
     pub fn of(&self, key: KeyId) -> Option<Stamp> {
+        self.with_spelling(key).map(|stamp| Stamp { spelling: Spelling::default(), ..stamp })
+    }
+
+    #[inline]
+    fn with_spelling(&self, key: KeyId) -> Option<Stamp> {
         *self.0.get(key.index())?
     }
 }
@@ -124,7 +130,7 @@ impl Stamper {
     }
 
     fn stamp_of(&self, step: &Step<'_>, tag: Tag) -> Stamp {
-        let Some(stream) = self.stream else { return step.stamps.of(tag.key).unwrap_or_default() };
+        let Some(stream) = self.stream else { return step.stamps.with_spelling(tag.key).unwrap_or_default() };
         tag.rank.input().and_then(|index| step.input.messages.get(index)).map_or_else(Stamp::default, |fetched| Stamp {
             timestamp_ms: fetched.message.timestamp_ms.unwrap_or(0),
             stream: stream.child(step.input.origin).0 as u32,
@@ -192,7 +198,7 @@ impl Winners {
     /// Whether an entry wins its key, and so must be applied. If so, its stamp is kept.
     pub fn admit(&mut self, step: &mut Step<'_>, key: &[u8], tag: Tag, is_deletion: bool) -> Result<bool> {
         let (new, now_us, state) =
-            (step.stamps.of(tag.key).unwrap_or_default(), step.input.clock_us, step.rows.unwatched());
+            (step.stamps.with_spelling(tag.key).unwrap_or_default(), step.input.clock_us, step.rows.unwatched());
         let former = self.read(self.slot, state, key)?;
         if former.is_none() && new.timestamp_ms == 0 {
             return Ok(true);

@@ -165,7 +165,7 @@ fn what_is_not_known_is_asked_for() -> Outcome {
     assert!(error(bare(), write(1, 1, UNCHANGED)).unwrap_err().to_string().contains("REPLICA IDENTITY FULL"));
     assert!(error(Debezium::json(), write(1, 1, "")).unwrap_err().to_string().contains("json_without_schemas"));
     error(bare(), change("c", Some(1), 1, json!({"level": 1, "notes": "", "unread": UNCHANGED})))?;
-    assert!(Debezium::json_without_schemas("credit money").is_err_and(|it| it.to_string().contains("`credit money`")));
+    assert!(Debezium::json_without_schemas("credit inet").is_err_and(|it| it.to_string().contains("`credit inet`")));
     Ok(())
 }
 

@@ -58,7 +58,7 @@ pub(super) struct Known {
 pub(super) struct Dropped {
     pub partition: u32,
     pub offset: u64,
-    /// If so, its tombstone is as old.
+    /// Whether it is a deletion and the key's last message, so that a tombstone which comes next is as old.
     pub is_deletion: bool,
 }
 

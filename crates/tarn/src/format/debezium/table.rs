@@ -59,7 +59,7 @@ impl Known {
 
     /// Whether it has had a message that makes this one old.
     fn outdates<K>(&self, event: &Event<K>) -> bool {
-        let Arrival { partition, offset, .. } = event.arrival;
+        let Arrival { partition, offset, gap_end, .. } = event.arrival;
         let origin = self.last.map(|last| last.origin);
         if event.is_counted && origin.is_none_or(|it| it == Origin::Export) {
             return true;
@@ -69,9 +69,11 @@ impl Known {
         let has_been_passed = event.arrival.stamp().after(self.stamp).is_none() && !is_surely_later;
         has_been_passed
             || match &event.action {
-                Action::Tombstone(_) => self
-                    .dropped
-                    .is_some_and(|it| it.is_deletion && (it.partition, it.offset + 1) == (partition, offset)),
+                // Across a gap, it may be that of a later deletion.
+                Action::Tombstone(_) => self.dropped.is_some_and(|it| {
+                    let is_next = it.offset + 1 == offset || gap_end.is_none_or(|end| end <= it.offset);
+                    it.is_deletion && it.partition == partition && is_next
+                }),
                 // It may have waited for the deletion, and been committed within the same millisecond.
                 Action::Write(_, Operation::Insert, _) if event.is_time_coarse && self.row.is_none() => {
                     let is_tied = places.is_some_and(|(own, last)| own.time_us == last.time_us);
@@ -238,6 +240,7 @@ impl<R: DebeziumRows> Table<R> {
             known.time_us = known.time_us.max(event.time_us);
         }
         let offset = (origin != Origin::Export).then_some(offset);
+        known.dropped = known.dropped.map(|it| Dropped { is_deletion: false, ..it });
         known.stamp = event.arrival.stamp().after(known.stamp).unwrap_or(known.stamp);
         (known.row, known.last) = (row, Some(Applied { origin, partition, offset, written_us, spelling }));
         Ok(value)
