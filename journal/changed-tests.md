@@ -837,3 +837,11 @@ Somebody who wrote none of them read every change to an existing test between th
 | `an_object_that_is_lost_or_spoilt_fails_the_read_and_gives_no_wrong_row` | It asks for the error's kind and the folder's flag, where it looked for words | Nothing reads those words any more |
 | `a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_…` | It prunes for the checkpoint that the state counts on, where uploads reserved its objects | Reservations are [deleted](keepers-and-proofs.md#the-keeper). The same reads must work, and the same fetch fail in the end |
 | The simulator's check of what replicas count on | Every joining standby counts on a checkpoint too | Stricter |
+
+## Debezium and tables
+
+| test | change | why |
+| --- | --- | --- |
+| `a_message_that_could_be_any_rows_stops_…` | Its truncation lacks a time, where it lacked an `lsn` | A truncation [needs no `lsn` now](bugs/reports-507-truncations-of-other-databases.md). The oracle checks those of three other databases |
+| `what_is_not_known_is_asked_for` | Its type that cannot be listed is `inet`, where it was `money` | Debezium encodes `money`, so that can be listed now |
+| `Topics` in `test_tombstones.py` | It has helpers for more topics | No test's steps or limits have changed |

@@ -7,5 +7,6 @@ pub(crate) mod idle_lags;
 pub(crate) mod loading;
 mod outline;
 mod ports;
+mod reloading;
 mod renaming;
 pub(crate) mod waits;
