@@ -6,6 +6,7 @@
 //! `TARN_SEEDS=N` runs more seeds, and `TARN_SEED=N` only one.
 
 mod backfills;
+mod cases;
 mod exclusions;
 mod live;
 mod pipelines;

@@ -228,7 +228,7 @@ impl Graph {
     /// The way of what the watermark releases at `port`, if that is a stage's output and goes on to `features`.
     pub fn way_of_releases(&self, port: usize) -> Option<u64> {
         let is_released = self.ports.waiters.get(&port).is_some_and(|it| it.wait.may_end_by_watermark());
-        (is_released && self.ports.leads_to_ordered_input(port)).then(|| self.ways_to(port).own())?
+        (is_released && self.ports.leads_to_ordered_input(port)).then(|| self.ways_to(port).own())
     }
 
     pub fn leads_to_features(&self, vertex: VertexId) -> bool {

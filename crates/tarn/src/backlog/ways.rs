@@ -15,25 +15,26 @@ pub(crate) struct Ways {
     released: BTreeSet<u64>,
     /// That of the others, if there can be any.
     direct: Option<u64>,
+    /// The ways that a stage has made one with that, since its results must keep their order.
+    absorbed: BTreeSet<u64>,
     /// Whether a watermark may have released any, in this task or an earlier one, and they have not waited for anything since.
     pub may_be_released: bool,
 }
 
 impl Ways {
-    fn single(number: u64, may_be_released: bool) -> Ways {
-        Ways { released: [number].into(), direct: Some(number), may_be_released }
+    fn new(released: Option<u64>, direct: Option<u64>, may_be_released: bool) -> Ways {
+        Ways { released: released.into_iter().collect(), direct, absorbed: BTreeSet::new(), may_be_released }
     }
 
     /// That of a record, given [that of the stage](Self::own) which has released it in this task, if any has.
     #[inline]
     pub fn of(&self, releaser: Option<u64>) -> u64 {
-        let own = releaser.filter(|it| self.released.contains(it)).or(self.direct);
-        own.or_else(|| self.own()).expect("records come by some way")
+        releaser.filter(|it| self.released.contains(it)).or(self.direct).unwrap_or_else(|| self.own())
     }
 
     /// At a stage's output, that of the records which it releases itself.
-    pub fn own(&self) -> Option<u64> {
-        self.released.first().copied()
+    pub fn own(&self) -> u64 {
+        self.released.first().copied().or(self.direct).expect("records come by some way")
     }
 
     pub fn numbers(&self) -> BTreeSet<u64> {
@@ -41,21 +42,18 @@ impl Ways {
     }
 
     /// For records that must keep the order which they have now.
-    fn as_one(&self) -> Ways {
-        Ways::single(self.of(None), self.may_be_released)
-    }
-
-    fn is_one(&self) -> bool {
-        self.direct.is_some_and(|it| self.released.contains(&it))
+    fn as_one(&self, number: u64, may_be_released: bool) -> Ways {
+        Ways { absorbed: &self.absorbed | &self.released, ..Ways::new(None, Some(number), may_be_released) }
     }
 
     fn beside(self, other: Ways) -> Ways {
-        let both = Ways {
-            released: &self.released | &other.released,
+        let absorbed = &self.absorbed | &other.absorbed;
+        Ways {
+            released: &(&self.released | &other.released) - &absorbed,
             direct: self.direct.into_iter().chain(other.direct).min(),
+            absorbed,
             may_be_released: self.may_be_released || other.may_be_released,
-        };
-        if self.is_one() || other.is_one() { both.as_one() } else { both }
+        }
     }
 }
 
@@ -66,15 +64,16 @@ impl Graph {
         for port in self.ports.up_to(port) {
             let input = self.ports.links_into(port).map(|link| known[&link.from].clone()).reduce(Ways::beside);
             let may_be_released = input.as_ref().is_some_and(|it| it.may_be_released);
-            let (entering, own) = (Ways { released: [].into(), direct: Some(0), may_be_released }, 2 * port as u64);
+            let (entering, own) = (Ways::new(None, Some(0), may_be_released), 2 * port as u64);
             let input = input.filter(|_| !arrivals.contains(&port)).unwrap_or(entering);
+            let is_mixed = self.ports.stateful.contains(&port) && input.numbers().len() > 1;
             let ways = match self.ports.waiters.get(&port).map(|it| it.wait) {
-                Some(Wait::Watermark) => Ways { released: [own].into(), direct: None, may_be_released: true },
-                Some(Wait::Match) => Ways { released: [own].into(), direct: Some(own + 1), may_be_released: true },
+                Some(Wait::Watermark) => Ways::new(Some(own), None, true),
+                Some(Wait::Match) => Ways::new(Some(own), Some(own + 1), true),
                 // An older result of a key must not pass a newer one.
-                Some(Wait::Timer) => Ways { may_be_released: true, ..input.as_one() },
-                Some(Wait::Answer | Wait::Turn) => Ways::single(own, false),
-                None if self.ports.stateful.contains(&port) && input.numbers().len() > 1 => input.as_one(),
+                Some(Wait::Timer) => input.as_one(input.of(None), true),
+                Some(Wait::Answer | Wait::Turn) => input.as_one(own, false),
+                None if is_mixed => input.as_one(input.of(None), may_be_released),
                 None => input,
             };
             known.insert(port, ways);
