@@ -1,5 +1,7 @@
 # A backlog is merged by time on its way to features
 
+[A later change](one-answer.md) gave released records their moments, put lanes on disk, and let live records pass history.
+
 **The problem.** `features` answer at once, from the records that have come. Live, those are all the earlier ones. After a stop of 150 s, 47% of merchants' one-minute counts
 were too low by over a tenth, though every partition was in perfect order. The manual advised a sort, which makes every live answer wait for the watermark.
 

@@ -812,3 +812,10 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_a_query_can_make_a_stages_history` | Stricter. It had pinned a wrong value |
 | `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
 | `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |
+
+## Time and order
+
+| test | change | why |
+| --- | --- | --- |
+| `follow` in `clock/tests.rs` | Its offset is also given as the median host's | A process no longer follows its own machine. The two tests that use it ask for the same numbers |
+| `test_a_message_that_came_during_a_pause_has_its_age` | It is no longer expected to fail | core-604 is mended |

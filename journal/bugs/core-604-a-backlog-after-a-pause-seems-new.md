@@ -1,7 +1,5 @@
 # core-604: the backlog of a pause seems new
 
-**This bug is open.**
-
 **Found by** a test of features and of the lag under faults, with real processes, at 446ea3de.
 
 **Showed.** All workers were paused for six or eight seconds, as when a machine is suspended, while live records came. There was no takeover and no rollback.
@@ -11,6 +9,6 @@ In four pauses of five, the backlog of two partitions was not merged by time eit
 **Cause.** The store answers a paused worker's last fetch at once, and says that it has nothing more. The worker finds that answer when it wakes, and `EndWatch::on_answer` notes that the partition was at its end *now* (`tarn-worker/src/source/age.rs`).
 No later message can then be older than that moment, whatever its timestamp says. The lag and the latencies use that age, and so does `has_waited`, which starts a merge. The test shows this for the age. That it is also the features' cause is from reading the code.
 
-**The likely fix.** Take the earlier of now and the question's time plus `ANSWER_TIME_MAX`. [Idleness](record-301-a-held-source-stayed-idle.md) had the same mistake, and now goes by the question.
+**Fix.** It takes the earlier of now and the question's time plus `ANSWER_TIME_MAX`. [Idleness](record-301-a-held-source-stayed-idle.md) had the same mistake, and now goes by the question.
 
-**Test.** `test_a_message_that_came_during_a_pause_has_its_age` in [`test_known_issues_silence.py`](../../python/tests/test_known_issues_silence.py) is expected to fail.
+**Test.** `test_a_message_that_came_during_a_pause_has_its_age` in [`test_known_issues_silence.py`](../../python/tests/test_known_issues_silence.py), and one in `age.rs`.

@@ -1,4 +1,4 @@
-"""Open bugs in which a source takes an old answer of its store for news; see docs/known-issues.md."""
+"""Bugs in which a source takes an old answer of its store for news; see docs/known-issues.md."""
 
 import base64
 import os
@@ -67,7 +67,6 @@ def test_features_wait_for_a_partition_that_falls_silent_after_it_has_caught_up(
                 expect(counts()["later"], 2, symptom=1)
 
 
-@known_issue("core-604")
 def test_a_message_that_came_during_a_pause_has_its_age(tmp_path: Path) -> None:
     flags = ["--disk-reserve", "1MiB", "--silence", "20s", "--parallelism", "1", "--tolerate", "0"]
     with Launcher(tmp_path, script(tmp_path, COPY), flags=flags, workers=1) as job:
@@ -86,4 +85,4 @@ def test_a_message_that_came_during_a_pause_has_its_age(tmp_path: Path) -> None:
             os.kill(pid, signal.SIGCONT)
         job.values("out", 2)
         [second] = wait_for(lambda: [it for it in history(job)["latencies"] if it["at_unix_ms"] > first["at_unix_ms"]])
-        expect("its age" if second["max_ms"] >= (AGE_S - 1) * 1000 else "new", "its age", symptom="new")
+        assert second["max_ms"] >= (AGE_S - 1) * 1000

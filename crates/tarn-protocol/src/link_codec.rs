@@ -167,6 +167,6 @@ fn take_short_form(from: i32, last_origin: &mut Stamp, task_message: &mut TaskMe
 
 #[cfg(test)]
 tarn_fuzz::golden!(Sent, golden_link:
-    crate::JobPhase, crate::Move, crate::cut::Piece, crate::message::AtCut, crate::message::ToStandby,
+    crate::BacklogCause, crate::JobPhase, crate::Move, crate::cut::Piece, crate::message::AtCut, crate::message::ToStandby,
     crate::message::FromStandby, SealStage, crate::message::Body, Message, Form, Sign
 );

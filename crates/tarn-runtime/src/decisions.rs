@@ -143,7 +143,8 @@ pub fn foreign(error: postcard::Error) -> String {
 use tarn_plan::task_meta::{Began, TaskMeta};
 #[cfg(all(test, feature = "kafka"))]
 tarn_fuzz::golden!(Stored, golden_task:
-    Began, tarn_connectors::StoredLandmark, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions, Timing
+    Began, tarn_connectors::StoredLandmark, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions,
+    tarn_protocol::BacklogCause, Timing
 );
 
 #[cfg(test)]

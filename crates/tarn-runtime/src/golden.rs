@@ -46,5 +46,5 @@ fn the_handshake_is_as_every_release_has_it() {
 }
 
 tarn_fuzz::golden!(Frozen, golden_handshake: Greeting, Welcome, Reading);
-tarn_fuzz::golden!(Sent, golden_to_worker: Move, JobPhase, Store, Broker, Trouble, Order, ToWorker);
-tarn_fuzz::golden!(Sent, golden_from_worker: LoopState, Store, Broker, Reach, Trouble, Peer, Offence, Phase, Work, Backpressure, FromWorker);
+tarn_fuzz::golden!(Sent, golden_to_worker: tarn_protocol::BacklogCause, Move, JobPhase, Store, Broker, Trouble, Order, ToWorker);
+tarn_fuzz::golden!(Sent, golden_from_worker: tarn_protocol::BacklogCause, LoopState, Store, Broker, Reach, Trouble, Peer, Offence, Phase, Work, Backpressure, FromWorker);

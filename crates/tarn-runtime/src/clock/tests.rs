@@ -205,3 +205,16 @@ fn a_process_goes_only_by_the_moves_of_the_time_that_it_has() {
     assert_eq!([1, 2, 3].map(|hours| worker.owes_to_moves(hours * HOUR_US)), [true, true, false]);
     assert!(stranger.moved().is_none());
 }
+
+mod known_issues {
+    use super::*;
+
+    /// core-506
+    #[test]
+    #[should_panic(expected = "it has kept its own error")]
+    fn a_process_that_starts_a_little_ahead_takes_the_job_s_time_at_once() {
+        let worker = Clock::on(Machine { system_us: || true_us() + 800_000, ..RIGHT });
+        connect(&worker, &running(RIGHT));
+        assert_eq!(worker.unix_us(), true_us(), "it has kept its own error");
+    }
+}

@@ -28,7 +28,9 @@ impl EndWatch {
         // A store keeps a fetch waiting until it has something, so there was nothing meanwhile.
         let waited = if self.is_at_end { (now - asked_at).min(ANSWER_TIME_MAX) } else { Duration::ZERO };
         let earliest = self.reached_at.map(|at| at + waited);
-        *self = EndWatch { reached_at: if has_more { earliest } else { Some(now) }, is_at_end: !has_more };
+        // An answer may have lain unread for any time, as while the process was paused.
+        let answered_at = now.min(asked_at + ANSWER_TIME_MAX);
+        *self = EndWatch { reached_at: if has_more { earliest } else { Some(answered_at) }, is_at_end: !has_more };
         Window { earliest, latest: now }
     }
 }
@@ -69,6 +71,11 @@ mod tests {
     #[test]
     fn a_backlog_is_no_older_than_the_last_time_that_there_was_none() {
         assert_eq!(ages_ms(&[(0, 500, false), (500, 1000, true), (60_990, 61_000, true)]), [0, 30_000, 60_000]);
+    }
+
+    #[test]
+    fn an_answer_that_is_found_after_a_pause_says_nothing_of_that_pause() {
+        assert_eq!(ages_ms(&[(0, 41_000, false), (41_000, 41_000, false)]), [0, 30_000, 40_000]);
     }
 
     #[test]
