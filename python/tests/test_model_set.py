@@ -19,7 +19,7 @@ import duckdb
 import pytest
 import tarn
 from known_issues import running, stop
-from support import JOBS, PROGRAMS, Launcher, wait_for
+from support import JOBS, PATIENCE_S, PROGRAMS, Launcher, wait_for
 from tarn.testing import JobFailed
 
 JOB, FLAGS = JOBS / "weighed.py", ["--disk-reserve", "1MiB", "--silence", "1s"]
@@ -205,6 +205,41 @@ def test_a_model_stays_set_through_a_rescale_a_restart_and_a_savepoint(tmp_path:
     with Launcher(elsewhere, JOB, own, flags=flags) as job:
         job.await_protection()
         payments.expect(job, file)
+
+
+def test_a_model_on_which_the_job_has_failed_can_be_set_back(tmp_path: Path) -> None:
+    models, payments = Models(tmp_path), Payments()
+    own = models.write(1)
+    with Launcher(tmp_path, JOB, own, flags=FLAGS) as job:
+        job.await_protection()
+        job.tarn("model", "set", "fraud", models.write(-1))
+        payments.send(job)
+        wait_for(lambda: job.status().get("state") == "failed")
+        job.tarn("model", "set", "fraud", own)
+        job.process.terminate()
+        job.process.wait()
+    with Launcher(tmp_path, JOB, own, flags=FLAGS) as job:
+        job.await_protection()
+        payments.expect(job, own)
+        models.check(job.values("verdicts", payments.count), range(payments.count))
+
+
+def test_waiting_workers_that_cannot_load_a_new_model_do_not_take_over(tmp_path: Path) -> None:
+    models, log = Models(tmp_path), tmp_path / "successor.log"
+    own = models.write(1)
+    with Launcher(tmp_path, JOB, own, flags=FLAGS) as job, log.open("w") as said:
+        # The launcher gives its processes their settings as variables.
+        given = Path(f"/proc/{job.await_protection()['workers'][0]['pid']}/environ").read_text().split("\0")
+        variables = dict(it.split("=", 1) for it in given if "=" in it and "TARN_EXIT_WITH_STDIN" not in it)
+        variables |= {"STRICT": "", "TARN_NAME": "next", "TARN_DIR": str(tmp_path / "next")}
+        command = [sys.executable, str(JOB), own, "worker", "--upgrade", "--parallelism", "5"]
+        successor = subprocess.Popen(command, env=variables, stderr=said)
+        try:
+            wait_for(lambda: "waits for `tarn upgrade`" in log.read_text())
+            job.tarn("model", "set", "fraud", models.write(2, more=True))
+            assert successor.wait(PATIENCE_S) and "which this code does not load" in log.read_text()
+        finally:
+            successor.kill()
 
 
 def test_a_backfill_uses_the_jobs_own_file(tmp_path: Path) -> None:

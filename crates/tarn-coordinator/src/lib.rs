@@ -164,7 +164,8 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     };
     let listen = || anyhow::Ok((net::listen(settings.listen)?, settings.http.map(listen_there).transpose()?));
     let clock = Clock::start();
-    let is_successor = settings.upgrade && admission::upgrade::await_turn(&job, &clock, false).await?;
+    let is_successor =
+        settings.upgrade && admission::upgrade::await_turn(&job, &clock, false, || async { Ok(None) }).await?;
     let mut _dismissing = None;
     if is_successor {
         let (job, old) = (job.clone(), admission::upgrade::list_processes(&job).await?);

@@ -188,6 +188,9 @@ pub struct Choice {
     /// The versions that it has replaced, until no replay can need them.
     #[serde(default)]
     pub replaced: Vec<Digest>,
+    /// Whether it came with a savepoint, and not from this job's operator. The next savepoint then replaces it.
+    #[serde(default)]
+    pub is_imported: bool,
 }
 
 impl Choice {

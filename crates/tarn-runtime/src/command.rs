@@ -142,7 +142,7 @@ fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
             record => record?,
         };
         if job.settings.upgrade && record.version > 0 {
-            let same = || Refusal("this is the binary, the arguments and the parallelism of the running job".into());
+            let same = || Refusal(upgrade::SAME_AS_RUNNING.into());
             upgrade::is_other(&job, &record).then_some(()).ok_or_else(same)?;
             let vetted = tokio::time::timeout(2 * CHECK_PATIENCE, upgrade::vet(&job, &record)).await;
             vetted.context("the job's stores do not answer")??;

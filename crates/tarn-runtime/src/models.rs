@@ -4,18 +4,20 @@
 use crate::backup::{Backups, Subrecord};
 use crate::job::{Instance, Job};
 use bytes::Bytes;
+use std::sync::Arc;
 use tarn_connectors::{ControlStore, Error};
-use tarn_plan::models::{Choice, Choices};
+use tarn_plan::models::{Choice, Choices, Model};
 
 pub(crate) const NAME: &str = "models";
 /// Choices for other own files than the job's present ones matter only if it goes back to those.
-const CHOICES_MAX: usize = 256;
+const SPARE_CHOICES_MAX: usize = 256;
 
-pub struct ChoicesRecord(Box<dyn ControlStore>);
+/// With the models of the present code.
+pub struct ChoicesRecord(Box<dyn ControlStore>, Vec<Arc<Model>>);
 
 impl ChoicesRecord {
     pub fn of(job: &Job) -> ChoicesRecord {
-        ChoicesRecord(job.control.subrecord(NAME))
+        ChoicesRecord(job.control.subrecord(NAME), job.program.models().to_vec())
     }
 
     pub async fn read(&self) -> tarn_connectors::Result<Choices> {
@@ -32,7 +34,7 @@ impl ChoicesRecord {
             let old = self.read().await?;
             let mut all = old.all.clone();
             change(&mut all);
-            all.drain(..all.len().saturating_sub(CHOICES_MAX));
+            drop_oldest(&mut all, &self.1);
             if all == old.all {
                 return Ok(old);
             }
@@ -41,6 +43,13 @@ impl ChoicesRecord {
             }
         }
     }
+}
+
+/// Drops none that holds for one of the `models`.
+fn drop_oldest(all: &mut Vec<Choice>, models: &[Arc<Model>]) {
+    let is_spare = |choice: &Choice| !models.iter().any(|model| choice.is_for(model));
+    let mut excess = 0..all.iter().filter(|it| is_spare(it)).count().saturating_sub(SPARE_CHOICES_MAX);
+    all.retain(|choice| !is_spare(choice) || excess.next().is_none());
 }
 
 /// Each checkpoint does this too, but an operator is told that a model has been set before the next.
@@ -60,11 +69,12 @@ pub async fn in_force(job: &Job) -> tarn_connectors::Result<Vec<Choice>> {
     Ok(models.iter().filter_map(|it| choices.of(it)).map(|it| Choice { replaced: Vec::new(), ..it.clone() }).collect())
 }
 
-/// Adds those of `others` for whose models there is no choice.
-fn add_missing(all: &mut Vec<Choice>, others: &[Choice]) {
-    for other in others {
-        if all.iter().all(|it| (&it.name, it.own) != (&other.name, other.own)) {
-            all.push(other.clone());
+/// Puts the `saved` choices in the place of an earlier savepoint's. Those of the job's own operator stay.
+fn import(all: &mut Vec<Choice>, saved: &[Choice]) {
+    all.retain(|it| !it.is_imported);
+    for choice in saved {
+        if all.iter().all(|it| (&it.name, it.own) != (&choice.name, choice.own)) {
+            all.push(Choice { is_imported: true, ..choice.clone() });
         }
     }
 }
@@ -72,10 +82,10 @@ fn add_missing(all: &mut Vec<Choice>, others: &[Choice]) {
 /// Has a job that starts from a savepoint use the models that were set there, unless it has been given others. Gives what to tell
 /// the operator.
 pub(crate) async fn take_on(job: &Job, saved: &[Choice]) -> tarn_connectors::Result<Vec<String>> {
-    if saved.is_empty() {
+    if saved.is_empty() && job.program.models().is_empty() {
         return Ok(Vec::new());
     }
-    let choices = ChoicesRecord::of(job).update(|all| add_missing(all, saved)).await?;
+    let choices = ChoicesRecord::of(job).update(|all| import(all, saved)).await?;
     let news = job.program.models().iter().filter_map(|model| {
         let (was, is) = (saved.iter().find(|it| it.name == model.name)?.sha256, choices.live(model));
         let why = match choices.of(model) {
@@ -86,4 +96,32 @@ pub(crate) async fn take_on(job: &Job, saved: &[Choice]) -> tarn_connectors::Res
         Some(format!("model {:?} is at version {}, {why}", model.name, is.version()))
     });
     Ok(news.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tarn_plan::models::Digest;
+
+    fn choice(name: usize, version: u8) -> Choice {
+        let (name, own, sha256) = (name.to_string(), Digest([0; 32]), Digest([version; 32]));
+        Choice { name, own, sha256, file: String::new(), set_at_unix_ms: 0, replaced: Vec::new(), is_imported: false }
+    }
+
+    #[test]
+    fn no_choice_that_is_in_force_is_dropped_for_lack_of_room() {
+        let model = |it: Choice| Model::new(&it.name, "file".into(), it.own, Box::new(|_| Err("unused".into())));
+        let models = Vec::from_iter((0..300).map(|it| Arc::new(model(choice(it, 1)))));
+        let mut all = Vec::from_iter((0..600).map(|it| choice(it, 1)));
+        drop_oldest(&mut all, &models);
+        assert_eq!(all, Vec::from_iter((0..300).chain(600 - SPARE_CHOICES_MAX..600).map(|it| choice(it, 1))));
+    }
+
+    #[test]
+    fn a_savepoint_replaces_the_choices_of_the_one_before_but_not_the_operators() {
+        let mut all = vec![choice(0, 9)];
+        import(&mut all, &[choice(0, 1), choice(1, 1), choice(2, 1)]);
+        import(&mut all, &[choice(0, 2), choice(1, 2)]);
+        assert_eq!(all, [choice(0, 9), Choice { is_imported: true, ..choice(1, 2) }]);
+    }
 }

@@ -6,20 +6,27 @@
 use crate::migration::{OLDEST_FORMAT, halts};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use std::borrow::Cow;
 use std::sync::Arc;
 use tarn_connectors::{ControlStore, Error, Result, Stored};
 use tarn_plan::release::Release;
 use tarn_protocol::{Assignment, Record, wire};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Builds from before this mark began with a packet's length, which was never as large as the mark would make it.
 const MARK: &[u8] = b"tarn";
 /// The last format that had no mark.
 const UNMARKED_FORMAT: u32 = 14;
 
+/// A longer assignment is compressed. It has two plans during an upgrade, and etcd takes 1.5 MiB in a request.
+const PLAIN_BYTES_MAX: usize = 256 << 10;
+/// The first format that has any such.
+const COMPRESSING_FORMAT: u32 = 29;
+
 /// A record of any format, not yet decoded. The mark and the format's number are laid out alike in every release.
 pub(crate) struct Packed<'a> {
     pub format: u32,
-    pub assignment: &'a [u8],
+    pub assignment: Cow<'a, [u8]>,
     pub progress: &'a [u8],
 }
 
@@ -34,12 +41,28 @@ impl Packed<'_> {
         let header = wire::take_packet(&mut assignment, usize::MAX).map_err(damaged)?;
         let mut header = header.ok_or(wire::Malformed::Length).map_err(damaged)?;
         let format = if marked.is_some() { wire::take_value(&mut header).map_err(damaged)? } else { UNMARKED_FORMAT };
+        // Only one that is compressed has more than a packet.
+        let mut compressed = assignment;
+        let is_compressed = (COMPRESSING_FORMAT..=Release::this().stored_format).contains(&format)
+            && wire::take_packet(&mut compressed, usize::MAX)
+                .is_ok_and(|head| head.is_some() && !compressed.is_empty());
+        let assignment = match is_compressed {
+            true => zstd::decode_all(compressed).map_err(damaged)?.into(),
+            false => assignment.into(),
+        };
         Ok(Some(Packed { format, assignment, progress: &stored.progress }))
     }
 }
 
 pub fn encode_assignment(assignment: &Assignment) -> Bytes {
-    [MARK, &wire::encode(&Release::this().stored_format), &wire::encode(assignment)].concat().into()
+    let (format, plain) = (wire::encode(&Release::this().stored_format), wire::encode(assignment));
+    if plain.len() <= PLAIN_BYTES_MAX {
+        return [MARK, &format, &plain].concat().into();
+    }
+    // A reader that has the same head takes the rest on trust.
+    let head = wire::encode(&(assignment.epoch, assignment.leader, xxh3_64(&plain)));
+    let compressed = zstd::bulk::compress(&plain, 1).expect("any bytes can be compressed into memory");
+    [MARK, &format, &head, &compressed].concat().into()
 }
 
 /// The last assignment that a worker has had from its leader. Nearly always that is the stored one, and if hundreds of workers
@@ -70,7 +93,8 @@ pub(crate) fn decode(stored: &Stored) -> Result<Record> {
     if format != Release::this().stored_format {
         return Err(of_another_format(format));
     }
-    let (assignment, progress) = (wire::decode(assignment).map_err(damaged)?, wire::decode(progress).map_err(damaged)?);
+    let (assignment, progress) =
+        (wire::decode(&assignment).map_err(damaged)?, wire::decode(progress).map_err(damaged)?);
     Ok(Record { version: stored.version, assignment, progress: halts::with_cause(progress) })
 }
 
@@ -130,6 +154,18 @@ mod tests {
         let name = postcard::to_stdvec(&(epoch, leader)).unwrap();
         assert!(head.windows(name.len()).any(|it| it == name));
         assert_ne!(encode_assignment(&Assignment { takeovers: 1, ..assignment })[..64], head);
+    }
+
+    #[test]
+    fn two_large_plans_fit_one_request_to_etcd() {
+        let job =
+            String::from_iter((0..30_000).map(|it| format!("\"type of payments.attribute_{}\":\"TEXT\",", it % 64)));
+        let assignment = Assignment { epoch: Epoch(7), former_job: job.clone(), job, ..Assignment::default() };
+        let encoded = encode_assignment(&assignment);
+        assert!(assignment.job.len() > 1 << 20 && encoded.len() < PLAIN_BYTES_MAX);
+        assert_eq!(*decode(&stored(encoded.clone())).unwrap().assignment, assignment);
+        assert_ne!(encode_assignment(&Assignment { takeovers: 1, ..assignment })[..64], encoded[..64]);
+        assert!(refusal(encoded.slice(..encoded.len() - 1)).contains("damaged"));
     }
 
     #[test]

@@ -129,7 +129,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     stores.block_on(models.preload(&job))?;
     let clock = Clock::start();
     if job.settings.upgrade {
-        stores.block_on(upgrade::await_turn(&job, &clock, true))?;
+        stores.block_on(upgrade::await_turn(&job, &clock, true, || models.preload(&job)))?;
     }
     let settings = &job.settings;
     let (dir, _lock) = stores.block_on(upgrade::take_over(&job, || folder::claim(&settings.dir)))?;

@@ -57,9 +57,10 @@ impl Library {
     }
 
     /// Before the worker joins, so that no task waits for it, and so that code which cannot load a file replaces none that can.
-    pub async fn preload(&self, job: &Job) -> Result<(), Refusal> {
+    /// Gives the revision of the choices, if there are any models.
+    pub async fn preload(&self, job: &Job) -> Result<Option<u64>, Refusal> {
         if !self.has_any() {
-            return Ok(());
+            return Ok(None);
         }
         let record = ChoicesRecord::of(job);
         let choices = persist("read which models have been set", || record.read()).await.map_err(Refusal::from)?;
@@ -80,8 +81,11 @@ impl Library {
                     )));
                 }
             }
+            // It may wait for days before its version takes over, and through many choices.
+            let spare = model.keep_only(&versions_of(model, &choices));
+            self.runtime.spawn_blocking(move || drop(spare));
         }
-        Ok(())
+        Ok(Some(choices.revision))
     }
 
     #[inline]

@@ -24,6 +24,8 @@ def load(path: Path) -> int:
         Path(f"{gate}-{os.getpid()}").touch()
         while not os.path.exists(gate):
             time.sleep(0.01)
+    if "STRICT" in os.environ and len(model) > 1:
+        raise ValueError("it has more than a weight")
     return int(model["weight"])
 
 
@@ -35,6 +37,7 @@ def describe(arguments: argparse.Namespace) -> tarn.Job:
         return [{"id": id, "versions": [model.version], "scores": [id * model.value]} for id in ids]
 
     def second(payment: dict[str, Any], card: Card) -> dict[str, Any]:
+        assert model.value >= 0, "the weight is negative"
         payment["versions"].append(model.version)
         payment["scores"].append(payment["id"] * model.value)
         card.payments += 1

@@ -21,6 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_runtime::Description;
+use tarn_runtime::admission::upgrade::SAME_AS_RUNNING;
 use tarn_runtime::gateway::ForeignStreams;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::{Answer, JobState};
@@ -32,6 +33,9 @@ const READY_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The launcher stays a while for whoever ended the job, and its exit would end the new version too.
 const ENDED: &str = "the job has ended, and `tarn run` is about to exit; start it again, and then upgrade";
+
+const STOPPED: &str =
+    "the job has been stopped meanwhile, so it is not upgraded; start the new version with `tarn run`";
 
 /// Part of the warning that asks for an upgrade.
 const UNUSED_PARTITIONS: &str = "gained partitions";
@@ -77,6 +81,10 @@ impl Order {
         fs::remove_file(&path)?;
         Ok(serde_json::from_str(&std::io::read_to_string(file)?)?)
     }
+}
+
+fn is_stopped(state: JobState) -> bool {
+    matches!(state, JobState::Stopping | JobState::Stopped)
 }
 
 fn path_of(dir: &Path, id: u64) -> PathBuf {
@@ -149,6 +157,7 @@ impl Running<'_> {
 
     async fn replace(&mut self, order: Order, tell: impl Fn(Answer)) -> Result<Answer> {
         ensure!(!self.supervisor.ending().is_known(), ENDED);
+        let was_running = !is_stopped(self.leader.status().await.state);
         let (mut job, mut given) = match (order.reverts, &self.way_back) {
             (None, _) if order.job.is_empty() => (self.job.reopened()?, self.given.clone()),
             (None, _) if let Some(shell) = &order.shell => (Job::typed_in(shell, order.job)?, self.given.clone()),
@@ -172,17 +181,22 @@ impl Running<'_> {
                 "the job runs on, because it could not go back from the new version, which {why}; upgrade without --revert-if"
             );
         }
+        if order.trial.is_some() {
+            self.check_way_back().await?;
+        }
         let plan = Arc::new(plan);
         let hint = "a job in SQL has its file's name, unless it says SET name = '...'";
         self.folder.check(&plan.name, &settings).map_err(|why| if job.is_sql() { why.context(hint) } else { why })?;
         ensure!(job.check(&given, self.folder.path()).await?, "the new version could not be checked; the job runs on");
+        // The checks take seconds, and whoever has stopped the job meanwhile has been told that it stays so.
+        ensure!(!(was_running && is_stopped(self.leader.status().await.state)), STOPPED);
         let mut answer: Answer = self.leader.post("/admin/upgrade", Default::default()).await?;
 
         say("starting the new version's processes beside the running ones");
         let mut next = Supervisor::start(job.clone(), &given, self.client.clone(), self.folder.path(), workers);
         let next_leader = Leader::new(next.roster(), self.client.clone());
         self.supervisor.expect_dismissal(true);
-        if let Err(error) = self.await_takeover(&mut next, &next_leader, &mut answer, &tell).await {
+        if let Err(error) = self.await_takeover(&mut next, &next_leader, was_running, &mut answer, &tell).await {
             self.supervisor.expect_dismissal(false);
             next.stop().await;
             return Err(error);
@@ -201,11 +215,25 @@ impl Running<'_> {
         Ok(answer)
     }
 
+    /// Fails unless the old command would still start the job that is running. Its code is kept, but its models' files are not.
+    async fn check_way_back(&self) -> Result<()> {
+        let mut given = self.given.clone();
+        given.set("upgrade", "true");
+        let outcome = self.job.taken_back().check(&given, self.folder.path()).await;
+        ensure!(
+            outcome.is_err_and(|why| why.to_string().contains(SAME_AS_RUNNING)),
+            "the job runs on, because it could not go back: its old command no longer gives the running version, as when a \
+             model's file has been overwritten. Put that file back and give the new one another name, or upgrade without --revert-if"
+        );
+        Ok(())
+    }
+
     /// Waits until one of the new coordinators leads. It gives up only while the old version can simply run on.
     async fn await_takeover(
         &self,
         next: &mut Supervisor,
         next_leader: &Leader,
+        was_running: bool,
         answer: &mut Answer,
         tell: impl Fn(Answer),
     ) -> Result<()> {
@@ -219,6 +247,8 @@ impl Running<'_> {
                     bail!("after {READY_PATIENCE:?} it is still {}; see the logs", answer.message)
                 }
                 (JobState::Running, None) => {}
+                // The upgrade's own stop comes only after that.
+                (JobState::Stopping, _) if was_running && !is_ready => bail!(STOPPED),
                 _ => drop(next_leader.status().await),
             }
         }

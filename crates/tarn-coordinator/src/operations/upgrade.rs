@@ -1,6 +1,7 @@
 //! The leader's part in `tarn upgrade`: it stops the job once the next version's processes are all waiting.
 
 use super::admin::{Outcome, done};
+use super::models::Models;
 use super::resuming::explain_failure;
 use crate::{CoordinatorLoop, Process};
 use axum::http::StatusCode;
@@ -51,7 +52,7 @@ impl Successors {
 
     /// The version whose processes are all waiting, or why none can take over yet. `former` are those that have had the job.
     /// A revert takes only the logic that it goes `back_to`.
-    fn choose(&self, former: &[Version], back_to: Option<u64>) -> Result<Option<Version>, String> {
+    fn choose(&self, former: &[Version], back_to: Option<u64>, models: &Models) -> Result<Option<Version>, String> {
         let waiting = self.waiting.lock();
         let is_wanted =
             |it: &&Successor| back_to.is_none_or(|logic| it.build.as_ref().is_some_and(|it| has_logic(it, logic)));
@@ -70,7 +71,9 @@ impl Successors {
                 "processes of more than one version are waiting, such as {coordinator} and {other}; end those that are not wanted"
             ));
         }
-        let workers = BTreeSet::from_iter(own.iter().filter(|it| it.is_worker).map(|it| &it.name)).len();
+        let is_ready =
+            |it: &&&Successor| it.is_worker && it.models.is_none_or(|revision| models.are_loaded_at(revision));
+        let workers = BTreeSet::from_iter(own.iter().filter(is_ready).map(|it| &it.name)).len();
         match coordinator.workers as usize {
             wanted if workers < wanted => {
                 Err(format!("waiting for the {which} version's workers: {workers} of {wanted} are ready"))
@@ -118,7 +121,7 @@ impl CoordinatorLoop {
         let Record { assignment, progress, .. } = self.coordinator.record().clone();
         let from = from.unwrap_or(assignment.epoch);
         let is_replaced = assignment.reshaped > from;
-        let chosen = self.process.successors.choose(&assignment.versions, back_to);
+        let chosen = self.process.successors.choose(&assignment.versions, back_to, &self.process.models);
         let message = match progress.phase {
             _ if progress.awaits_successor() && !is_replaced => "waiting for the new version to take over".into(),
             _ if let Some(error) = explain_failure(&progress) => {

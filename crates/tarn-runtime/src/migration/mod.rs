@@ -62,14 +62,14 @@ fn is_migratable(packed: &Packed) -> bool {
 
 fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malformed> {
     let assignment = match packed.format {
-        19 => format20::Assignment::from(wire::decode::<format19::Assignment>(packed.assignment)?).into(),
-        20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
-        21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
-        22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
-        24 => wire::decode::<format24::Assignment>(packed.assignment)?.into(),
-        25 => wire::decode::<format25::Assignment>(packed.assignment)?.into(),
-        26 => wire::decode::<format26::Assignment>(packed.assignment)?.into(),
-        _ => wire::decode(packed.assignment)?,
+        19 => format20::Assignment::from(wire::decode::<format19::Assignment>(&packed.assignment)?).into(),
+        20 => wire::decode::<format20::Assignment>(&packed.assignment)?.into(),
+        21 => wire::decode::<format21::Assignment<_>>(&packed.assignment)?.convert(|(placement, _)| placement),
+        22 | 23 => wire::decode::<format23::Assignment>(&packed.assignment)?.into(),
+        24 => wire::decode::<format24::Assignment>(&packed.assignment)?.into(),
+        25 => wire::decode::<format25::Assignment>(&packed.assignment)?.into(),
+        26 => wire::decode::<format26::Assignment>(&packed.assignment)?.into(),
+        _ => wire::decode(&packed.assignment)?,
     };
     let progress = match packed.format {
         ..24 => wire::decode::<format23::Progress>(packed.progress)?.into(),

@@ -44,7 +44,7 @@ pub struct Settings {
     pub tolerate: u32,
 
     /// Whether a large task's second and third standbys leave its rows in the checkpoint store
-    #[arg(long, value_name = "KIND", default_value = "auto")]
+    #[arg(id = "kind_of_second_standby", long = "second-standby", value_name = "KIND", default_value = "auto")]
     pub second_standby: SecondStandby,
 
     /// The time between durable checkpoints
@@ -90,7 +90,8 @@ pub struct Settings {
     pub detection: Detection,
 
     /// For how long a worker that was evicted alive stays a standby, unless another is heavily loaded
-    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "60s")]
+    #[arg(id = "time_until_hand_back", long = "hand-back-after", value_name = "TIME")]
+    #[arg(value_parser = values::duration, default_value = "60s")]
     pub hand_back_after: Duration,
 
     /// Lets this process run beside those of another binary or other arguments, if that changes no output and no state
@@ -123,7 +124,8 @@ pub struct Settings {
     pub rebuild_bytes_per_second: u64,
 
     /// How many other workers may fetch and serve the files that a replica lacks after a failure
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=256), default_value = "64")]
+    #[arg(id = "lending_workers", long = "lenders", value_name = "N")]
+    #[arg(value_parser = value_parser!(u32).range(0..=256), default_value = "64")]
     pub lenders: u32,
 
     /// How much disk a worker's sent log may take before the worker pushes back

@@ -109,8 +109,10 @@ fn match_words(
     let binary = words.first().map_or("JOB-BINARY".into(), |binary| binary.to_string_lossy());
     let advice = format!("This is a Tarn job. To run it on this machine:\n\n  tarn run -- {binary} [job's arguments]");
     let is_own = |flag: &str| own.get_arguments().any(|argument| argument.get_long() == Some(flag));
-    // A job's own `--zone` is likely to be a time zone, and its `--rollout` a share of the traffic.
-    let yields = |flag: &&str| Start::YIELDING_FLAGS.contains(flag) || ["zone", "rollout"].contains(flag);
+    // A job's own `--zone` is likely to be a time zone, and its `--rollout` a share of the traffic. The other settings
+    // came after jobs could have had them.
+    let later = ["zone", "rollout", "lenders", "hand-back-after", "second-standby"];
+    let yields = |flag: &&str| Start::YIELDING_FLAGS.contains(flag) || later.contains(flag);
     let give_way = |setting: Arg| match setting.get_long().filter(|it| yields(it) && is_own(it)) {
         Some(flag) => setting.clone().long(format!("tarn-{flag}")),
         None => setting,
@@ -193,6 +195,21 @@ mod tests {
         }
         let (arguments, command) = parse_line::<Copying>("job --from a worker --tarn-from b").unwrap();
         assert_eq!((&*arguments.from, command.start().unwrap().from.as_deref()), ("a", Some("b")));
+    }
+
+    #[test]
+    fn a_job_keeps_its_arguments_when_a_release_adds_such_settings() {
+        #[derive(Debug, Parser)]
+        struct Lending {
+            #[arg(long)]
+            lenders: String,
+            #[arg(long)]
+            hand_back_after: Option<String>,
+            #[arg(long)]
+            second_standby: bool,
+        }
+        let (arguments, _) = parse_line::<Lending>("job --lenders north worker --tarn-lenders 3").unwrap();
+        assert_eq!(arguments.lenders, "north");
     }
 
     #[test]

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use setting::Request;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_connectors::retry::Backoff;
 use tarn_plan::edit::Errand;
@@ -37,6 +38,15 @@ pub(crate) struct Models {
     uploads: uploads::Uploads,
     request: Mutex<Option<Request>>,
     pub status: Mutex<Vec<ModelStatus>>,
+    /// That of the choices that it last knew as leader.
+    revision: AtomicU64,
+}
+
+impl Models {
+    /// Whether a worker of the next version that has loaded the choices of this revision has all that it will need.
+    pub fn are_loaded_at(&self, revision: u64) -> bool {
+        self.request.lock().as_ref().is_none_or(Request::has_ended) && revision >= self.revision.load(Relaxed)
+    }
 }
 
 /// What one spell of leading has come to know.
@@ -72,6 +82,7 @@ impl Keeper<'_> {
     async fn lead(process: &Process, instance: u64) -> Result<std::convert::Infallible> {
         let (record, store) = (ChoicesRecord::of(&process.job), process.job.checkpoints(instance)?.all()[0].clone());
         let choices = record.read().await?;
+        process.models.revision.store(choices.revision, Relaxed);
         let mut keeper = Keeper {
             process,
             record,
@@ -97,6 +108,7 @@ impl Keeper<'_> {
 
     fn adopt(&mut self, choices: Choices) {
         if choices.revision != self.choices.revision {
+            self.process.models.revision.store(choices.revision, Relaxed);
             (self.choices, self.following, self.followed_at) = (choices, BTreeSet::new(), None);
         }
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_plan::models::{Choice, Digest, Model, Readiness, SetRequest};
-use tarn_protocol::WorkerId;
+use tarn_protocol::{JobPhase, Record, WorkerId};
 
 /// How long the workers get to load a file.
 const LOAD_PATIENCE: Duration = Duration::from_secs(600);
@@ -26,7 +26,7 @@ pub(super) struct Request {
 }
 
 impl Request {
-    fn has_ended(&self) -> bool {
+    pub(super) fn has_ended(&self) -> bool {
         self.news.as_ref().map_or(true, |answer| answer.done)
     }
 }
@@ -107,6 +107,7 @@ impl Keeper<'_> {
                 file: file.clone(),
                 set_at_unix_ms,
                 replaced,
+                is_imported: false,
             });
         };
         let in_doubt = |error| {
@@ -117,7 +118,7 @@ impl Keeper<'_> {
         tracing::info!("an operator has set model {name:?} to version {}", digest.version());
         self.tell(under_way("switching"));
         while !self.tell_members().await {
-            self.require_running().map_err(|_| in_doubt("the job has stopped or failed".into()))?;
+            self.require_running().map_err(|_| in_doubt("the job has stopped".into()))?;
             tokio::time::sleep(ROUND_INTERVAL).await;
         }
         self.back_up().await.map_err(|error| in_doubt(format!("{error:#}")))?;
@@ -207,8 +208,13 @@ impl Keeper<'_> {
     fn require_running(&self) -> Result<(), Refusal> {
         match self.led() {
             None => Err((StatusCode::SERVICE_UNAVAILABLE, "this coordinator no longer leads; ask again".into())),
-            Some(record) if record.progress.has_ended() => {
-                Err(refusal(StatusCode::CONFLICT, "the job has stopped or failed, so run it again first"))
+            // The model may be why it has failed, and its workers are still there to try another.
+            Some(record) if record.progress.halt.is_some() => Ok(()),
+            // Nor while it stops, since the next version's workers may have been found ready with the present choices.
+            Some(Record { progress, .. })
+                if progress.has_ended() || matches!(progress.phase, JobPhase::Stopping | JobPhase::AtRest(_)) =>
+            {
+                Err(refusal(StatusCode::CONFLICT, "the job has stopped, or is stopping, so run it again first"))
             }
             Some(_) => Ok(()),
         }

@@ -201,8 +201,9 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     former.starts = starts::fix(job, &instance, record, &afresh, origin.as_ref(), Some(rows)).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal::from)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
-    let saved_models = origin.as_ref().map_or(&[][..], |origin| &origin.models);
-    news.extend(persist("store the job's models", || models::take_on(job, saved_models)).await.map_err(Refusal::from)?);
+    if let Some(Origin { models: saved, .. }) = &origin {
+        news.extend(persist("store the job's models", || models::take_on(job, saved)).await.map_err(Refusal::from)?);
+    }
 
     let first_format = match record.progress.started {
         true => record.assignment.first_format,
