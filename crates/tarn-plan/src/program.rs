@@ -3,11 +3,13 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+mod call_terms;
 mod figures;
 pub mod picks;
 mod stages;
 mod terms;
 
+pub use call_terms::{CallTerms, Lease};
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
@@ -371,6 +373,8 @@ pub struct TaskSetting {
     pub plan: Arc<Plan>,
     /// Tells this job from an earlier one of the same name. No failure changes it, nor does a move by savepoint.
     pub instance: u64,
+    /// What its calls that may write go by.
+    pub calls: CallTerms,
     /// The task's vertex.
     pub vertex: VertexId,
     /// Its index among that vertex's tasks.
@@ -524,6 +528,11 @@ pub struct StepInput<'a> {
     /// For any other task that does: the watermark of its inputs, after `frames`. It may be lower than the last.
     /// For a source, see [`Pace::Waiting`], but the read mark is its own, after `messages`.
     pub watermark: Watermark,
+    /// What [`Timekeeping::release_marks`] gave. If it is empty, no record waits for its sender's watermark.
+    pub release_marks: &'a [u64],
+    /// For a timed source whose `messages` may have waited: a reading of the clock that none came before. Their timestamps
+    /// then say when they came. Otherwise they have just come.
+    pub came_after_us: Option<u64>,
     /// Whether to check a few of its records for stages that are not repeatable. That must change nothing it makes.
     pub is_sampled: bool,
     /// How many timers each stage may fire, if that is fewer than it would by itself. It may be 0.
@@ -596,7 +605,7 @@ pub struct StepOutput {
     pub earliest_answered_us: Option<u64>,
     /// The most timers that any one stage fired.
     pub timers: usize,
-    /// The partition and offset of a record that was too far ahead of the clock to move the watermark, if there was one.
+    /// The partition and offset of a record that was too far ahead of its arrival to move the watermark, if there was one.
     pub far_future: Option<(u32, u64)>,
     /// What the checks of a [sampled](StepInput::is_sampled) step found, and any type that showed a hash order.
     pub unrepeatable: Vec<Unrepeatable>,

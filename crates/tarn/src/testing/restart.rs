@@ -12,6 +12,7 @@ impl TestRun {
         let program = job.build()?;
         let mut former = Plan::clone(&self.plan);
         let (renames, heirs) = (program.rename(&mut former), program.heirs_of_rows(&former)?);
+        self.is_stopping = true;
         self.step_until(|run| {
             let is_waiting = run.tasks.iter().any(|task| task.stages().awaits_answers() || task.stages().is_merging());
             !is_waiting && !run.inboxes.iter().any(|inbox| inbox.has_records())
