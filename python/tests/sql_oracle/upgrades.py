@@ -23,7 +23,8 @@ from .versions import EDITS, NEVER_REFUSED, Dialect, Edit, Version, first_versio
 START = datetime(2024, 1, 1)
 # Each version runs for so long, and no row waits for as long as the second.
 PHASE_S, NEAR_S = 270, 110
-PHASES = 3
+PHASES, KEYS = 3, 9
+STREAMS = ["shop", "web", "cards", "disputes"]
 # A table, a label and an id.
 Identity = tuple[str, str, int]
 Rows = dict[Identity, dict[str, Any]]
@@ -101,7 +102,10 @@ def next_phase(random: Random, rehearsal: Rehearsal, former: Version) -> Phase:
 def orders_of(random: Random, phases: list[Phase], messages: list[Message]) -> list[Any]:
     def send(first_s: int, end_s: int, stream: str | None = None) -> Any:
         own = [it for it in messages if first_s <= it[0] < end_s and stream in (None, it[1])]
-        return {"send": [[it[1], str(random.randrange(9)), json.dumps(timed(it), default=str)] for it in own]}
+        keyed = [(random.randrange(KEYS), it) for it in own]
+        # These have only a time. Without them a quiet partition could keep a row waiting for any time.
+        keyed += [(key, (end_s - 1, it, {})) for it in STREAMS for key in range(KEYS)]
+        return {"send": [[it[1], str(key), json.dumps(timed(it), default=str)] for key, it in keyed]}
 
     orders: list[Any] = []
     for index, phase in enumerate(phases):
@@ -171,7 +175,7 @@ def check(seeds: range) -> tuple[list[str], Counter[str]]:
         for seed in seeds:
             random = Random(seed)
             messages, phases = random_messages(random), [Phase(first_version(random))]
-            for stream in ["shop", "web", "cards", "disputes"]:
+            for stream in STREAMS:
                 database.register("given", pyarrow.Table.from_pylist([timed(it) for it in messages if it[1] == stream]))
                 database.execute(f"CREATE OR REPLACE TABLE {stream} AS FROM given")
             try:

@@ -29,6 +29,9 @@ class Over:
         # A frame that goes by the number of rows does not get over a loss in any given time.
         if dialect != "tarn" and self.has_lost_rows and "ROWS" in self.frame:
             return "0" if dialect == "least" else "9999"
+        # The tasks of an earlier sort stop at different times, so the first rows of a new frame have gaps.
+        if dialect == "whole" and self.has_started_empty and "ROWS" in self.frame:
+            return "9999"
         if dialect == "least" and self.has_started_empty:
             # A row that has waited behind a union has the former version's list.
             return "1" if "{watched}" in self.argument else self.argument
@@ -83,7 +86,7 @@ class Version:
         listed = ", ".join(f"{watched if it == 'watched' else it} AS {name}" for it, name in self.names.items())
         streams = ["shop", "web"] if self.is_union else ["shop"]
         overs = "".join(f", {over.text(dialect)} AS {name}" for name, over in self.overs.items())
-        columns, joins = "", ""
+        kept, columns, joins = f"id IS NOT NULL AND {self.condition}", "", ""
         for index, key in enumerate(self.lookups):
             columns += "".join(f", c{index}.{it} AS {it}{index}" for it in self.levels)
             joins += (
@@ -95,7 +98,7 @@ class Version:
             bounds = "d.ts BETWEEN s.ts AND s.ts + INTERVAL '30' SECOND"
             joins += f" {self.dispute_join} disputes d ON d.payment = s.id AND {bounds}"
         views = {
-            "base": " UNION ALL ".join(f"SELECT id, ts, {listed} FROM {it} WHERE {self.condition}" for it in streams),
+            "base": " UNION ALL ".join(f"SELECT id, ts, {listed} FROM {it} WHERE {kept}" for it in streams),
             "scored": f"SELECT *{overs} FROM base",
             "joined": f"SELECT s.*{columns} FROM scored s{joins}",
         }
