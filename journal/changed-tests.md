@@ -813,6 +813,22 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
 | `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |
 
+## Calls that write
+
+| test | change | why |
+| --- | --- | --- |
+| `test_a_true_conflict_of_a_call_that_a_crash_cut_off_is_tried_again_and_then_counts` | The job is cancelled and resumed with a timeout of 10 s and one attempt. It had a crash, ten minutes and four attempts | It pinned core-508, since it took the last of four doubted 409s for the answer. It still asks for the 409, after at least four more attempts |
+| `test_charges.py` | Its three payments have three keys, where the first and the third shared one | It needs three writes open at once, and a key now has only one |
+| The shadow in `test_beginnings.py`, whose key must differ | It is given `--allow-writes` | A shadow now makes no write without that |
+| The simulator's `--calling` | A released call is made at the end of a round in which the worker has its lease | So every seed checks that the lease comes back |
+| The audit's service and `check.writes` | The service answers 409 while it is at work, and each key's order is checked | Stricter |
+
+## Rows that wait through an upgrade
+
+| test | change | why |
+| --- | --- | --- |
+| `test_a_rule_can_be_added_in_front_of_another_with_the_same_names` | It has left the known issues, and is now a case of `test_each_rule_keeps_its_own_state_wherever_it_stands` | Stricter. It asked only for no refusal, and now for every row and count too |
+
 ## State and checkpoints
 
 | test | change | why |
@@ -821,3 +837,18 @@ Somebody who wrote none of them read every change to an existing test between th
 | `an_object_that_is_lost_or_spoilt_fails_the_read_and_gives_no_wrong_row` | It asks for the error's kind and the folder's flag, where it looked for words | Nothing reads those words any more |
 | `a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_…` | It prunes for the checkpoint that the state counts on, where uploads reserved its objects | Reservations are [deleted](keepers-and-proofs.md#the-keeper). The same reads must work, and the same fetch fail in the end |
 | The simulator's check of what replicas count on | Every joining standby counts on a checkpoint too | Stricter |
+
+## Debezium and tables
+
+| test | change | why |
+| --- | --- | --- |
+| `a_message_that_could_be_any_rows_stops_…` | Its truncation lacks a time, where it lacked an `lsn` | A truncation [needs no `lsn` now](bugs/reports-507-truncations-of-other-databases.md). The oracle checks those of three other databases |
+| `what_is_not_known_is_asked_for` | Its type that cannot be listed is `inet`, where it was `money` | Debezium encodes `money`, so that can be listed now |
+| `Topics` in `test_tombstones.py` | It has helpers for more topics | No test's steps or limits have changed |
+
+## Time and order
+
+| test | change | why |
+| --- | --- | --- |
+| `follow` in `clock/tests.rs` | Its offset is also given as the median host's | A process no longer follows its own machine. The two tests that use it ask for the same numbers |
+| `test_a_message_that_came_during_a_pause_has_its_age` | It is no longer expected to fail | core-604 is mended |

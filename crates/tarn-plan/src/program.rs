@@ -3,11 +3,13 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+mod call_terms;
 mod figures;
 pub mod picks;
 mod stages;
 mod terms;
 
+pub use call_terms::{CallTerms, Lease};
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
@@ -43,11 +45,24 @@ pub trait Program: Send + Sync {
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
 
+    /// Those, and the stages that it discards but for the records that wait in them. A task takes rows on for all of these.
+    fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
+
+    /// Gives the stages of `former` the names that they have in this job, and says which have changed, from old to new. Only a
+    /// compiler, which makes names up, changes any.
+    fn rename(&self, former: &mut Plan) -> Renames;
+
     /// What [`Folder::set_sieves`](tarn_state::Folder::set_sieves) needs, for the states that its tasks have adopted a share of.
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve>;
 
     /// The tables and broadcast states that reading some sources from the start would fill completely, each with those sources.
     fn table_sources(&self) -> BTreeMap<String, Vec<String>>;
+
+    /// The stages that come with the source of this name. They start afresh whenever it and its tables do.
+    fn own_stages(&self, source: &str) -> Vec<String>;
+
+    /// What a table, or a source's own stage, has met that a compacted topic may not give back. `meta` is one task's.
+    fn find_reload_obstacle(&self, stage: &str, meta: &[u8]) -> Result<Option<&'static str>, String>;
 
     /// What the `tarn` command must know, beside the plan, in order to export or import the stages' state.
     fn describe_state(&self) -> serde_json::Value;
@@ -69,6 +84,9 @@ pub trait Program: Send + Sync {
 
     /// Where the source of this name starts, if it is new. It is no part of the plan, since it may change at any restart.
     fn starting_offsets(&self, stage: &str) -> StartingOffsets;
+
+    /// Whether the job's code gives those, and does not leave them to the default.
+    fn names_starting_offsets(&self, stage: &str) -> bool;
 
     /// The stages whose state the source of this name is read to its end for, before others start.
     fn loaded_from(&self, stage: &str) -> BTreeSet<String>;
@@ -206,7 +224,28 @@ pub const CALL_NAMES: &str = "the names of calls";
 /// What that stage's name adds to its lookup's.
 pub const CALL_NAMES_SUFFIX: &str = "-ids";
 
+/// Begins the name of the job that an import makes up.
+pub const IMPORT_OF: &str = "the import of ";
+
+/// The new name of each stage that has had another.
+pub type Renames = BTreeMap<String, String>;
+
 impl Plan {
+    /// Renames its stages wherever the engine names them.
+    pub fn rename(&mut self, renames: &Renames) {
+        fn of<V>(map: &mut BTreeMap<String, V>, renames: &Renames) {
+            let renamed = |(stage, it)| (renames.get(&stage).cloned().unwrap_or(stage), it);
+            *map = std::mem::take(map).into_iter().map(renamed).collect();
+        }
+        of(&mut self.state, renames);
+        of(&mut self.shapes, renames);
+        of(&mut self.terms.hints, renames);
+        of(&mut self.terms.changelogs, renames);
+        for stage in self.vertices.iter_mut().flat_map(|it| &mut it.stages) {
+            renames.get(stage).into_iter().for_each(|name| stage.clone_from(name));
+        }
+    }
+
     /// The plan without its names.
     pub fn topology(&self) -> Topology {
         Topology::new(self.vertices.iter().map(|vertex| vertex.shape.clone()).collect())
@@ -310,6 +349,21 @@ impl Plan {
         self.changes.contains(change) || change.since <= self.rewritten_in && change.since < self.version
     }
 
+    /// Whether the records of stage `first` may reach stage `then`. It is false only if they cannot.
+    pub fn may_feed(&self, first: &str, then: &str) -> bool {
+        // An import's made-up job has no edges, and the savepoint's vertices come last.
+        let place_of = |stage: &str| {
+            let mut vertices = self.vertices.iter().enumerate().rev();
+            vertices.find_map(|(id, vertex)| Some((id, vertex.stages.iter().position(|it| it == stage)?)))
+        };
+        let Some((from, to)) = place_of(first).zip(place_of(then)).filter(|(from, to)| from < to) else { return false };
+        let mut reached = BTreeSet::from([from.0]);
+        for (id, vertex) in self.vertices.iter().enumerate() {
+            reached.extend(vertex.shape.upstreams.iter().any(|it| reached.contains(&it.0)).then_some(id));
+        }
+        reached.contains(&to.0) || self.name.starts_with(IMPORT_OF)
+    }
+
     /// One of [`shapes`](Plan::shapes).
     pub fn shape(&self, stage: &str, what: &str) -> Option<&Shape> {
         self.shapes.get(stage)?.get(what)
@@ -328,6 +382,8 @@ pub struct TaskSetting {
     pub plan: Arc<Plan>,
     /// Tells this job from an earlier one of the same name. No failure changes it, nor does a move by savepoint.
     pub instance: u64,
+    /// What its calls that may write go by.
+    pub calls: CallTerms,
     /// The task's vertex.
     pub vertex: VertexId,
     /// Its index among that vertex's tasks.
@@ -366,7 +422,7 @@ pub struct Legacy<'a> {
     pub is_same_code: bool,
     /// The types that its code declared.
     pub hints: &'a Hints,
-    /// What [`Program::heirs`] gave.
+    /// What [`Program::heirs_of_rows`] gave.
     pub heirs: &'a BTreeSet<String>,
     /// What the task's last [`cut`](Restoring::cut) gave.
     pub meta: &'a [u8],
@@ -481,6 +537,11 @@ pub struct StepInput<'a> {
     /// For any other task that does: the watermark of its inputs, after `frames`. It may be lower than the last.
     /// For a source, see [`Pace::Waiting`], but the read mark is its own, after `messages`.
     pub watermark: Watermark,
+    /// What [`Timekeeping::release_marks`] gave. If it is empty, no record waits for its sender's watermark.
+    pub release_marks: &'a [u64],
+    /// For a timed source whose `messages` may have waited: a reading of the clock that none came before. Their timestamps
+    /// then say when they came. Otherwise they have just come.
+    pub came_after_us: Option<u64>,
     /// Whether to check a few of its records for stages that are not repeatable. That must change nothing it makes.
     pub is_sampled: bool,
     /// How many timers each stage may fire, if that is fewer than it would by itself. It may be 0.
@@ -525,6 +586,8 @@ pub struct Fetched<'a> {
     pub message: Message<'a>,
     /// Whether that is only its start, since it is [too large](tarn_connectors::MESSAGE_BYTES_MAX).
     pub is_truncated: bool,
+    /// If compaction may have removed the last message with its key unread, an offset before which that was.
+    pub gap_end: Option<u64>,
 }
 
 /// What a step makes. The runtime hands it over with every buffer empty.
@@ -553,7 +616,7 @@ pub struct StepOutput {
     pub earliest_answered_us: Option<u64>,
     /// The most timers that any one stage fired.
     pub timers: usize,
-    /// The partition and offset of a record that was too far ahead of the clock to move the watermark, if there was one.
+    /// The partition and offset of a record that was too far ahead of its arrival to move the watermark, if there was one.
     pub far_future: Option<(u32, u64)>,
     /// What the checks of a [sampled](StepInput::is_sampled) step found, and any type that showed a hash order.
     pub unrepeatable: Vec<Unrepeatable>,

@@ -58,7 +58,7 @@ impl<'a> LoggedRead<'a> {
         self.messages.iter().map(move |&LoggedMessage { offset, timestamp_ms, key, value, headers, is_truncated }| {
             let (is_tombstone, headers) = (value.is_none(), Headers::from_encoded(headers));
             let message = Message { key, value: value.unwrap_or_default(), is_tombstone, headers, timestamp_ms };
-            Fetched { partition, offset, message, is_truncated }
+            Fetched { partition, offset, message, is_truncated, gap_end: self.landmark.gap_before(offset) }
         })
     }
 }
@@ -71,6 +71,10 @@ pub struct Timing {
     pub shares: Option<Vec<Share>>,
     /// See [`Reliance::as_of`](tarn_protocol::Reliance::as_of).
     pub as_of: Option<Tick>,
+    /// See [`StepInput::came_after_us`](tarn_plan::program::StepInput::came_after_us).
+    pub came_after_us: Option<u64>,
+    /// See [`StepInput::release_marks`](tarn_plan::program::StepInput::release_marks).
+    pub release_marks: Vec<u64>,
 }
 
 pub const NO_TIMERS: u8 = u8::MAX;
@@ -139,7 +143,8 @@ pub fn foreign(error: postcard::Error) -> String {
 use tarn_plan::task_meta::{Began, TaskMeta};
 #[cfg(all(test, feature = "kafka"))]
 tarn_fuzz::golden!(Stored, golden_task:
-    Began, tarn_connectors::StoredLandmark, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions, Timing
+    Began, tarn_connectors::StoredLandmark, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions,
+    tarn_protocol::BacklogCause, Timing
 );
 
 #[cfg(test)]

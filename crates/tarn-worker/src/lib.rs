@@ -74,6 +74,7 @@ pub(crate) struct Process {
     fetch_interval: Mutex<Duration>,
     /// When it last heard of a takeover, of any task.
     taken_over_at: Mutex<std::time::Instant>,
+    lease: Arc<tarn_plan::program::Lease>,
     output_limits: sink::limits::LatestLimits,
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<tarn_runtime::net::Ban>>,
@@ -132,6 +133,7 @@ impl Process {
             health: Mutex::default(),
             fetch_interval: Mutex::new(job.settings.flush_interval),
             taken_over_at: Mutex::new(std::time::Instant::now()),
+            lease: tarn_plan::program::Lease::new(job.config().lease()).into(),
             output_limits: Default::default(),
             ban: Mutex::default(),
             death_notes: DeathNotes::find(&job.settings.dir),
@@ -192,7 +194,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     stores.block_on(models.preload(&job))?;
     let clock = Clock::start();
     if job.settings.upgrade {
-        stores.block_on(upgrade::await_turn(&job, &clock, true))?;
+        stores.block_on(upgrade::await_turn(&job, &clock, true, || models.preload(&job)))?;
     }
     let settings = &job.settings;
     let (dir, _lock) = stores.block_on(upgrade::take_over(&job, || folder::claim(&settings.dir)))?;

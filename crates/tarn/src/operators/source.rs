@@ -42,7 +42,7 @@ pub(crate) struct Source<T, F> {
     pub time_of: Option<TimeOf<T>>,
     /// How far behind that the watermark is that the record gives its partition.
     pub lag_us: u64,
-    /// How far that watermark may be ahead of the step's clock, and still count.
+    /// How far that watermark may be ahead of the record's [arrival](came_us), and still count.
     pub ahead_max_us: u64,
     pub has_made_up_times: bool,
     /// Each partition's watermark, once it is known which partitions the task has.
@@ -106,8 +106,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         });
         let show = dead_letter::shown;
         step.attempt_showing(arrivals, &mut (), show, undecoded, |step, (), tag, Arrival { stream, fetched }| {
-            let &Fetched { partition, offset, .. } = fetched;
-            let message = Message::at(partition, offset, fetched.message);
+            let &Fetched { partition, offset, gap_end, .. } = fetched;
+            let message = Message { gap_end, ..Message::at(partition, offset, fetched.message) };
             if step.wants_spot_check() && !fetched.is_truncated {
                 let (format, mut copy) = (self.format.clone(), Vec::new());
                 packed::append(&mut copy, fetched.message);
@@ -118,15 +118,20 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                 })?;
             }
             match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(message) } {
-                Ok(record) => {
+                Ok(mut record) => {
                     let event_us = self.time_of.as_ref().map(|time_of| time_of(&record));
                     if let Some(event_us) = event_us.filter(|it| is_in_another_unit(*it) && !self.has_made_up_times) {
                         let place = format!("offset {offset} of partition {partition} of stream \"{stream}\"");
                         return Err(Fault::of_record(refusal(&place, event_us)));
                     }
+                    let is_ahead = |event_us: u64| {
+                        event_us.saturating_sub(self.lag_us) > came_us(step, fetched).saturating_add(self.ahead_max_us)
+                    };
+                    let is_from_future = event_us.is_some_and(is_ahead);
                     if let Some((backlog, index)) = self.backlog.as_ref().zip(tag.rank.input()) {
                         let before = self.partitions.as_ref().and_then(|partitions| partitions.get(&partition));
-                        backlog.borrow_mut().note(step, index, &record, event_us, before.map_or(0, |it| it.time_us));
+                        let moment_us = if is_from_future { Some(came_us(step, fetched)) } else { event_us };
+                        backlog.borrow_mut().note(step, index, &record, moment_us, before.map_or(0, |it| it.time_us));
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -135,7 +140,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                         }
                         if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
                             let time_us = event_us.saturating_sub(self.lag_us);
-                            if time_us <= step.input.clock_us.saturating_add(self.ahead_max_us) {
+                            if !is_from_future {
                                 watermark.time_us = watermark.time_us.max(time_us);
                                 self.pacing.count(partition, time_us);
                             } else {
@@ -146,7 +151,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                     if let Some(boundary) = &mut self.boundary
                         && boundary.skips(&*self.format, &record, event_us, fetched)?
                     {
-                        return Ok(());
+                        let Some(counted) = self.format.as_counted(record) else { return Ok(()) };
+                        record = counted;
                     }
                     self.records.emit_decoded(
                         step,
@@ -297,6 +303,14 @@ impl<T, F> Source<T, F> {
     }
 }
 
+/// What the job's clock showed when a message came. To read it later must not make its event time more credible.
+#[inline]
+fn came_us(step: &Step<'_>, fetched: &Fetched<'_>) -> u64 {
+    let Some(after_us) = step.input.came_after_us else { return step.input.clock_us };
+    let written_us = fetched.message.timestamp_ms.map(|it| it.saturating_mul(1000)).filter(|it| !is_early(*it));
+    written_us.unwrap_or(u64::MAX).max(after_us).min(step.input.clock_us)
+}
+
 fn is_loaded(watermark: &Watermark) -> bool {
     watermark.loaded >= Watermark::GOES_ON
 }
@@ -322,7 +336,7 @@ struct Arrival<'a> {
 
 impl Serialize for Arrival<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Fetched { partition, offset, message, is_truncated } = *self.fetched;
+        let Fetched { partition, offset, message, is_truncated, .. } = *self.fetched;
         let (stream, key, value) = (self.stream, message.key.map(shown), message.nullable_value().map(shown));
         let mut record =
             serde_json::json!({"stream": stream, "partition": partition, "offset": offset, "key": key, "value": value});

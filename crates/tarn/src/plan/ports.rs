@@ -1,11 +1,12 @@
 //! Which ports feed which. A stage that needs to know what happens to its records upstream finds that out here.
 
-use crate::backfill::joins::{Join, Wait};
+use crate::backfill::joins::Join;
 use crate::dead_letter::gaps::{AnyKeyOf, any_key_of};
 use crate::encoding::Data;
 use crate::operators::shuffle::Route;
 use crate::plan::flow::Feed;
 use crate::plan::graph::Port;
+use crate::plan::waits::Waiter;
 use crate::step::lineage::Ways;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::VertexId;
@@ -18,26 +19,30 @@ pub(crate) struct Ports {
     pub stateful: BTreeSet<usize>,
     /// Those at which a stage takes a changelog.
     pub changelogs: BTreeSet<usize>,
+    /// Those at which an as-of join takes the changes of its table.
+    pub versions: BTreeSet<usize>,
     /// Those that a stage reads which goes by the watermark.
     pub timed_inputs: BTreeSet<usize>,
     /// Those that a stage reads, or a `reorder` writes, which goes by the read mark.
     pub mark_readers: BTreeSet<usize>,
     /// Those that a `process` writes. It may give nothing for the records of some sources.
     pub processed: BTreeSet<usize>,
-    /// Those that a stage writes in which a record may wait for minutes, each with that stage.
-    pub waiting: BTreeMap<usize, (String, Wait)>,
+    /// Those that a stage writes in which a record may wait for minutes.
+    pub waiters: BTreeMap<usize, Waiter>,
     /// Those that get the records of earlier ports as they are: after a shuffle, a union or a filter.
     pub unchanged: BTreeSet<usize>,
     /// Those whose records reach `features` as they are, each with the function that those have for the time.
     pub times_of: BTreeMap<usize, crate::backlog::AnyTimeOf>,
     /// Those that `features` read which go by the records' times.
     pub ordered_inputs: BTreeSet<usize>,
-    /// Those that a stage writes which holds each record until the watermark has passed it.
-    pub after_watermark: BTreeMap<usize, VertexId>,
     pub joins: Vec<Join>,
     pub ways: Ways,
     /// See [`Program::table_sources`](tarn_plan::program::Program::table_sources).
     pub table_sources: BTreeMap<String, Vec<String>>,
+    /// See [`Program::own_stages`](tarn_plan::program::Program::own_stages).
+    pub own_stages: BTreeMap<String, Vec<String>>,
+    /// Those of the `stateful` that such a stage writes.
+    pub kept_by_sources: BTreeSet<usize>,
 }
 
 pub(crate) struct Link {
@@ -92,6 +97,12 @@ impl Ports {
         earlier
     }
 
+    /// The `key_by`s from which records come to `port` as they are.
+    pub fn keys_of(&self, port: usize) -> Vec<AnyKeyOf> {
+        let earlier = self.unchanged_up_to(port);
+        self.links.iter().filter(|link| earlier.contains(&link.to)).filter_map(|link| link.key_of.clone()).collect()
+    }
+
     /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.
     pub fn sources_of<T>(&self, feeds: &[Feed<T>], is_barred: impl Fn(&usize) -> bool) -> BTreeSet<VertexId> {
         self.sources_up_to(feeds.iter().map(|feed| (feed.port.number, feed.port.vertex)), is_barred)
@@ -133,6 +144,11 @@ impl Ports {
         let mut later = BTreeSet::from([port]);
         self.links.iter().for_each(|link| later.extend(later.contains(&link.from).then_some(link.to)));
         !later.is_disjoint(others)
+    }
+
+    /// Whether no state lies between the sources and `port`, but for that of the sources' own stages.
+    pub fn follows_no_state(&self, port: usize) -> bool {
+        (&self.up_to(port) & &self.stateful).is_subset(&self.kept_by_sources)
     }
 
     /// Whether the records at `port` come from sources, and go on to be a changelog, with no stage that has state on the way.

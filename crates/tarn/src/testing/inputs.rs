@@ -10,12 +10,20 @@ use tarn_protocol::{VertexId, Watermark};
 pub(super) struct Inbox {
     /// Each [packed](tarn_connectors::local::packed), with its offset.
     pub messages: Vec<(u64, Vec<u8>)>,
+    /// That of each of those.
+    #[serde(default)]
+    pub gap_end: Option<u64>,
     pub frames: Vec<(VertexId, Vec<u8>)>,
     pub share: Option<Share>,
     #[serde(with = "tarn_protocol::with_backlog")]
     pub watermark: Watermark,
+    pub release_marks: Vec<u64>,
+    /// When the first of its messages was sent.
+    pub sent_us: u64,
     /// Whether its timers wait for a table.
     pub awaits_loading: bool,
+    /// How many may fire otherwise, if the test has limited that.
+    pub timers_max: Option<u32>,
 }
 
 impl Inbox {
