@@ -54,6 +54,11 @@ impl Program for OneTask {
     never_called! {
         fn keep_freed_memory(Option<std::time::Duration>) -> ();
         fn heirs(&Plan) -> Result<BTreeSet<String>, String>;
+        fn heirs_of_rows(&Plan) -> Result<BTreeSet<String>, String>;
+        fn rename(&mut Plan) -> tarn_plan::program::Renames;
+        fn own_stages(&str) -> Vec<String>;
+        fn find_reload_obstacle(&str, &[u8]) -> Result<Option<&'static str>, String>;
+        fn names_starting_offsets(&str) -> bool;
         fn table_sources() -> BTreeMap<String, Vec<String>>;
         fn describe_state() -> serde_json::Value;
         fn vet_schemas(TaskSetting) -> BoxFuture<'static, Result<(), String>>;

@@ -138,8 +138,10 @@ impl Primary {
     pub fn frame_of(&mut self, offset: u64, payment: Payment) -> Result<Vec<u8>, Error> {
         let value = serde_json::to_vec(&payment)?;
         let message = Message { timestamp_ms: Some(1), ..Message::new(None, &value) };
-        let input =
-            StepInput { messages: &[Fetched { partition: 0, offset, message, is_truncated: false }], ..<_>::default() };
+        let input = StepInput {
+            messages: &[Fetched { partition: 0, offset, message, is_truncated: false, gap_end: None }],
+            ..<_>::default()
+        };
         let mut output = StepOutput { channels: vec![Vec::new()], ..<_>::default() };
         self.stages.run(input, &mut self.state, &mut output)?;
         Ok(output.channels.remove(0))
