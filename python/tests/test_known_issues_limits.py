@@ -178,7 +178,8 @@ def test_a_burst_leaves_a_range_within_memory(tmp_path: Path) -> None:
 @known_issue("limits-506")
 def test_a_sliding_window_of_distinct_values_stays_within_memory(tmp_path: Path) -> None:
     query = """INSERT INTO out SELECT count(DISTINCT n)
-        FROM TABLE(HOP(TABLE events, DESCRIPTOR(at), INTERVAL '1' MINUTE, INTERVAL '1' HOUR)) GROUP BY key, window_start, window_end"""
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(at), INTERVAL '1' MINUTE, INTERVAL '1' HOUR))
+        GROUP BY key, window_start, window_end"""
     with Job(tmp_path, EVENTS + query) as job:
         job.pour("events", events([*range(200_000), 600_000], lambda n: n * 18))
         job.expect_promised_memory(lambda: job.count("out") == 119)
@@ -231,7 +232,8 @@ import resource
 resource.setrlimit(resource.RLIMIT_NOFILE, (512, 512))
 job = tarn.Job("scoring")
 risk = tarn.Http("http://127.0.0.1:{port}", int)
-job.source("in", int).key_by(lambda n: n).lookup(risk, name="risk", ask=lambda n: tarn.Request.get(n), finish=lambda n, _: n).sink("out")
+numbers = job.source("in", int).key_by(lambda n: n)
+numbers.lookup(risk, name="risk", ask=lambda n: tarn.Request.get(n), finish=lambda n, _: n).sink("out")
 """
 
 

@@ -269,11 +269,11 @@ class Held:
     """Stands for what a service's frame holds."""
 
 
-held: "weakref.WeakSet[Held]" = weakref.WeakSet()
+buffers: "weakref.WeakSet[Held]" = weakref.WeakSet()
 
 
 async def hang_with_buffer(_: int) -> None:
-    held.add(buffer := Held())
+    buffers.add(buffer := Held())
     await asyncio.sleep(600, buffer)
 
 
@@ -290,6 +290,6 @@ def test_a_call_that_has_timed_out_is_freed_without_the_collector(tarn_run: Star
         run = tarn_run(buffering, faults=False)
         run.send("in", 1, 2, 3)
         run.step_until("out", 3)
-        wait_for(lambda: not held)
+        wait_for(lambda: not buffers)
     finally:
         gc.enable()
