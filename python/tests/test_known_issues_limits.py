@@ -52,6 +52,9 @@ class Job(Launcher):
         until(lambda: self.status().get("state") == "running" or self.process.poll() is not None)
         assert self.process.poll() is None, self.log.read_text()
 
+    def __enter__(self) -> "Job":
+        return self
+
     def pour(self, stream: str, values: Iterable[object]) -> None:
         encoded = (json.dumps(value).encode() for value in values)
         while batch := list(islice(encoded, 1000)):
