@@ -65,7 +65,7 @@ With only its hooks added to the former code, 36 of the first 60 seeds failed, i
 | A replica's object has been pruned, or nobody fetches its file | 5 |
 | No end within 25 s | 1 |
 
-The present code passes those 60.
+The present code has passed seeds 0 to 559 once. That is far short of the 100,000 that were wanted, at about two seeds a second on four cores.
 
 **Wrong guesses.** The first version passed 300 seeds on the former code, and so proved nothing. Its waits opened every gate. Its bucket had no prefix, so no listing worked and nothing was pruned. And a download stands still for its first 300 ms, so no graft ended before the next sweep.
 Each was found by counting how often the old code's rare paths were reached. The test now asserts that pruning happens.
