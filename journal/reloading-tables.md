@@ -45,7 +45,6 @@ An heir that has not watched the topic, or two removals between two looks, still
 ## What is left
 
 A job that was killed, or is running, still fails. It has no stopping point to reshape from. The way on is to have the leader stop it and reshape it without ending its processes, which is a change to the protocol.
-`tarn upgrade` of a stopped job whose processes are still up does not look for the doubt, so its source fails in the same way.
 
 ## Details of the behaviour
 

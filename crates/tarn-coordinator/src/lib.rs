@@ -27,6 +27,7 @@ use tarn_protocol::coordinator::Action;
 use tarn_protocol::message::Order;
 use tarn_protocol::{Assignment, Coordinator, CoordinatorId, Epoch, Halt, Record, Stamp, Tick, Time, WorkerId};
 use tarn_runtime::clock::Clock;
+use tarn_runtime::continuity::deletions;
 use tarn_runtime::job::{Instance, Job};
 use tarn_runtime::net::{self, FromWorker, Notice};
 use tarn_runtime::refusal::{Refusal, exit_refused};
@@ -164,6 +165,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     };
     let listen = || anyhow::Ok((net::listen(settings.listen)?, settings.http.map(listen_there).transpose()?));
     let clock = Clock::start();
+    let had_stopped = settings.upgrade && admission::read_record(&job).await?.progress.awaits_successor();
     let is_successor = settings.upgrade && admission::upgrade::await_turn(&job, &clock, false).await?;
     let mut _dismissing = None;
     if is_successor {
@@ -216,7 +218,15 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _warning = BackgroundTask::start(&here, warn_until_kafka_answers(process.clone()));
     // A successor has been vetted already, and the processes that it might meet are those that it is dismissing.
     if is_successor {
+        // A job that has only just stopped for it has missed no deletion, and its output is waiting.
+        let reload = match had_stopped {
+            true => deletions::vet(&process.job, &admission::read_record(&process.job).await?).await?,
+            false => None,
+        };
         migration::migrate(&process.job).await?;
+        if let Some(reload) = reload {
+            reload.carry_out(&process.job).await?;
+        }
         coordinator.succeed();
     } else {
         admit(&process, &mut inbox, &mut coordinator).await?;
