@@ -27,7 +27,6 @@ mod source;
 mod task;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -43,6 +42,7 @@ use tarn_runtime::monitor::counters::Counters;
 use tarn_runtime::settings::Settings;
 use tarn_runtime::threads;
 use tarn_state::Pool;
+use tarn_threads::{CeilingMutex, Mutex};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -65,12 +65,13 @@ pub(crate) struct Process {
     read_ahead: Arc<source::read_ahead::ReadAhead>,
     inbox: inbox::Inbox,
     counters: Counters,
-    pending_metrics: Mutex<metrics::gauges::PendingMetrics>,
+    pending_metrics: CeilingMutex<metrics::gauges::PendingMetrics>,
     health: Mutex<metrics::http::Health>,
     /// The least time between a source's small fetches, which follows the pacer.
     fetch_interval: Mutex<Duration>,
     /// When it last heard of a takeover, of any task.
     taken_over_at: Mutex<std::time::Instant>,
+    lease: Arc<tarn_plan::program::Lease>,
     output_limits: sink::limits::LatestLimits,
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<tarn_runtime::net::Ban>>,
@@ -94,7 +95,7 @@ pub(crate) struct Process {
     ledger: Handle,
     lookups: Handle,
     transfers: Handle,
-    bulk: Handle,
+    bulk: threads::Bulk,
 }
 
 impl Process {
@@ -121,7 +122,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         // If it is refused, the worker only takes more memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::lookups_runtime()?, threads::bulk_runtime()?);
+    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::lookups_runtime()?, threads::Bulk::new()?);
     let _inside = stores.enter();
     let job = Job::new(settings, program.clone())?;
     lookups.block_on(async { program.warm_up() });
@@ -162,10 +163,11 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         uploaded_bytes: Arc::default(),
         ledger_scans: Default::default(),
         counters: Counters::default(),
-        pending_metrics: Mutex::default(),
+        pending_metrics: CeilingMutex::default(),
         health: Mutex::default(),
         fetch_interval: Mutex::new(job.settings.flush_interval),
         taken_over_at: Mutex::new(std::time::Instant::now()),
+        lease: tarn_plan::program::Lease::new(job.config().lease()).into(),
         output_limits: Default::default(),
         ban: Mutex::default(),
         death_notes: DeathNotes::find(&job.settings.dir),
@@ -198,6 +200,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _serving = stores.block_on(upgrade::take_over(&process.job, serve))?;
     let coordinators = net::coordinator_client::CoordinatorClient::start(process.clone())?;
     let _heeding = threads::BackgroundTask::start(&stores, heed(process.clone(), signal(SignalKind::terminate())?));
+    tarn_threads::become_event_loop();
     event_loop::run(process, notes, coordinators)
 }
 

@@ -5,7 +5,6 @@ pub(crate) mod samples;
 
 use super::inbox::Note;
 use super::{Process, ownership};
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tarn_connectors::retry::{self, Backoff};
@@ -16,6 +15,7 @@ use tarn_protocol::{Halt, Record, Role, Tick};
 use tarn_runtime::continuity::former_sinks::check_inherited;
 use tarn_runtime::job::Instance;
 use tarn_runtime::threads::BackgroundTask;
+use tarn_threads::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
 /// Fewer appends than this for one commit of every sink are no load worth a warning.
@@ -36,6 +36,7 @@ pub(crate) struct Sink {
     is_preparing: Arc<AtomicBool>,
     /// See [`Writer::prepares`].
     prepares: Arc<AtomicBool>,
+    is_stand_in: Arc<AtomicBool>,
     has_failed: Arc<AtomicBool>,
     recorded: Recorded,
     _errand: BackgroundTask,
@@ -48,7 +49,7 @@ impl Sink {
     pub fn start(process: &Arc<Process>, instance: Instance, role: Role) -> Sink {
         let ((calls, mut receiver), is_preparing) = (mpsc::channel(1), Arc::<AtomicBool>::default());
         let (has_failed, recorded) = (Arc::<AtomicBool>::default(), Recorded::default());
-        let prepares = Arc::<AtomicBool>::default();
+        let (prepares, is_stand_in) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
         let mut caller = Caller {
             process: process.clone(),
             instance,
@@ -59,6 +60,7 @@ impl Sink {
             backoff: Backoff::new("commit"),
             is_preparing: is_preparing.clone(),
             prepares: prepares.clone(),
+            is_stand_in: is_stand_in.clone(),
             has_failed: has_failed.clone(),
             recorded: recorded.clone(),
         };
@@ -67,7 +69,7 @@ impl Sink {
                 match caller.make_watched(call).await {
                     Ok(Some(event)) => {
                         if let Event::Committed(_, confirmed, ..) = event {
-                            caller.process.pending_metrics.lock().samples.confirm(role, confirmed);
+                            caller.process.pending_metrics.with(|it| it.samples.confirm(role, confirmed));
                         }
                         caller.process.inbox.done(event)
                     }
@@ -81,6 +83,7 @@ impl Sink {
             has_prepared: false,
             is_preparing,
             prepares,
+            is_stand_in,
             has_failed,
             recorded,
             _errand: BackgroundTask::start(&process.stores, work),
@@ -94,6 +97,11 @@ impl Sink {
             self.call(Call::Prepare);
         }
         !self.is_preparing.load(Ordering::Acquire)
+    }
+
+    /// See [`Writer::is_stand_in`].
+    pub fn is_stand_in(&self) -> bool {
+        self.is_stand_in.load(Ordering::Acquire)
     }
 
     /// Whether the writer has failed between calls.
@@ -123,6 +131,7 @@ struct Caller {
     warning: Option<Arc<str>>,
     backoff: Backoff,
     prepares: Arc<AtomicBool>,
+    is_stand_in: Arc<AtomicBool>,
     is_preparing: Arc<AtomicBool>,
     has_failed: Arc<AtomicBool>,
     recorded: Recorded,
@@ -172,7 +181,7 @@ impl Caller {
                     self.writer = None;
                     return Ok(Some(Event::CommitFailed(role)));
                 }
-                self.process.pending_metrics.lock().samples.given(role, &frames, count);
+                self.process.pending_metrics.with(|it| it.samples.given(role, &frames, count));
                 let outcome = self.writer().commit_and_settle(&frames, Position { count, frontier }, settles).await;
                 let event = self.conclude(outcome, count).await?;
                 if matches!(event, Event::Committed(_, confirmed, _) if confirmed == count) {
@@ -244,6 +253,7 @@ impl Caller {
                     self.owner_read = Some(owner_read?);
                     self.check_inherited(position).await?;
                     self.prepares.store(writer.prepares(), Ordering::Release);
+                    self.is_stand_in.store(writer.is_stand_in(), Ordering::Release);
                     *self.recorded.lock() = writer.recorded();
                     let found = self.writer.insert(writer).partial().unwrap_or(position.count..position.count);
                     return Ok(Event::SinkOpened(self.role, found, position.frontier));

@@ -9,3 +9,4 @@ mod outline;
 mod ports;
 mod reloading;
 mod renaming;
+pub(crate) mod waits;

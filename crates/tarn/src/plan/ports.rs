@@ -1,11 +1,12 @@
 //! Which ports feed which. A stage that needs to know what happens to its records upstream finds that out here.
 
-use crate::backfill::joins::{Join, Wait};
+use crate::backfill::joins::Join;
 use crate::dead_letter::gaps::{AnyKeyOf, any_key_of};
 use crate::encoding::Data;
 use crate::operators::shuffle::Route;
 use crate::plan::flow::Feed;
 use crate::plan::graph::Port;
+use crate::plan::waits::Waiter;
 use crate::step::lineage::Ways;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::VertexId;
@@ -18,22 +19,22 @@ pub(crate) struct Ports {
     pub stateful: BTreeSet<usize>,
     /// Those at which a stage takes a changelog.
     pub changelogs: BTreeSet<usize>,
+    /// Those at which an as-of join takes the changes of its table.
+    pub versions: BTreeSet<usize>,
     /// Those that a stage reads which goes by the watermark.
     pub timed_inputs: BTreeSet<usize>,
     /// Those that a stage reads, or a `reorder` writes, which goes by the read mark.
     pub mark_readers: BTreeSet<usize>,
     /// Those that a `process` writes. It may give nothing for the records of some sources.
     pub processed: BTreeSet<usize>,
-    /// Those that a stage writes in which a record may wait for minutes, each with that stage.
-    pub waiting: BTreeMap<usize, (String, Wait)>,
+    /// Those that a stage writes in which a record may wait for minutes.
+    pub waiters: BTreeMap<usize, Waiter>,
     /// Those that get the records of earlier ports as they are: after a shuffle, a union or a filter.
     pub unchanged: BTreeSet<usize>,
     /// Those whose records reach `features` as they are, each with the function that those have for the time.
     pub times_of: BTreeMap<usize, crate::backlog::AnyTimeOf>,
     /// Those that `features` read which go by the records' times.
     pub ordered_inputs: BTreeSet<usize>,
-    /// Those that a stage writes which holds each record until the watermark has passed it.
-    pub after_watermark: BTreeMap<usize, VertexId>,
     pub joins: Vec<Join>,
     pub ways: Ways,
     /// See [`Program::table_sources`](tarn_plan::program::Program::table_sources).
@@ -94,6 +95,12 @@ impl Ports {
             earlier.extend(earlier.contains(&link.to).then_some(link.from));
         }
         earlier
+    }
+
+    /// The `key_by`s from which records come to `port` as they are.
+    pub fn keys_of(&self, port: usize) -> Vec<AnyKeyOf> {
+        let earlier = self.unchanged_up_to(port);
+        self.links.iter().filter(|link| earlier.contains(&link.to)).filter_map(|link| link.key_of.clone()).collect()
     }
 
     /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.

@@ -48,7 +48,9 @@ pub struct TestRun {
     /// For each task, the watermark that it has reported since the last even step.
     reported: Vec<Watermark>,
     input_has_ended: bool,
+    is_stopping: bool,
     has_faults: bool,
+    timers_max: Option<u32>,
     outputs: BTreeMap<String, Vec<RawMessage>>,
     clock_us: u64,
     seeds: Xoshiro256PlusPlus,
@@ -80,6 +82,7 @@ impl TestRun {
             let setting = TaskSetting {
                 plan,
                 instance: 0,
+                calls: Default::default(),
                 vertex,
                 index,
                 memory_bytes: usize::MAX,
@@ -101,7 +104,9 @@ impl TestRun {
             watermarks: Watermarks::default(),
             reported: Vec::new(),
             input_has_ended: false,
+            is_stopping: false,
             has_faults: false,
+            timers_max: None,
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
             plan,
@@ -180,6 +185,9 @@ impl TestRun {
                 let offset = place.map_or(self.partitions[task].next_offset, |(_, offset)| offset);
                 self.partitions[task] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
                 let inbox = &mut self.inboxes[task];
+                if inbox.messages.is_empty() {
+                    inbox.sent_us = self.clock_us;
+                }
                 inbox.messages.push((offset, bytes.clone()));
                 inbox.gap_end = inbox.gap_end.max(gap_end);
             }
@@ -302,6 +310,7 @@ impl TestRun {
         let Some(event_time) = self.tasks[id.index()].stages().event_time() else { return Vec::new() };
         let inbox = &mut self.inboxes[id.index()];
         inbox.awaits_loading = self.watermarks.loaded().unwrap_or(0) < self.tasks[id.index()].stages().awaited_turn();
+        inbox.timers_max = self.timers_max;
         let is_idle = !inbox.has_records() && self.partitions[id.index()].is_idle(self.clock_us, event_time.idle_after);
         let partition = self.topology.locate(id).1;
         let pace = self.tasks[id.index()].pace(&self.watermarks);
@@ -312,6 +321,8 @@ impl TestRun {
             watermarks.before(&self.topology, id).map(|it| self.tasks[id.index()].stages().restrain(it, watermarks));
         let news = if let Pace::Waiting(news) = pace { news } else { heard };
         inbox.watermark = news.unwrap_or_default();
+        inbox.release_marks =
+            if self.is_stopping { Vec::new() } else { self.tasks[id.index()].stages().release_marks(watermarks) };
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
             inbox.watermark.backlog = tarn_protocol::Backlog::NONE;
