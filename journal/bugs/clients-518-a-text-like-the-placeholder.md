@@ -6,7 +6,7 @@
 
 **Cause.** Placeholders were looked for in every kind of change.
 
-**Fix.** There is none in a snapshot's row, in an export's, in MySQL's changes, or in an insert of PostgreSQL's that lacks the header `__debezium.oldkey`. Nor is there one in an update whose `before` has the key's last value. Merely having the column is not enough, since `before` has defaults for what a replica identity lacks.
+**Fix.** There is none in a snapshot's row, in an export's, in MySQL's changes, or in an insert of PostgreSQL's that has Debezium's other headers but not `__debezium.oldkey`. Nor is there one in an update whose `before` has the key's last value. Merely having the column is not enough, since `before` has defaults for what a replica identity lacks.
 
 **Test.** `a_text_that_reads_as_a_placeholder_…` in `crates/tarn/tests/jobs/debezium.rs`.
 

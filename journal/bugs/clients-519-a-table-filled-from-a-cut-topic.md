@@ -10,4 +10,4 @@
 
 **Test.** `test_no_empty_table_is_filled_…` in `python/tests/test_tombstones.py`.
 
-**Cost.** A first start on such a topic needs one more argument, and waits for Kafka before it leads. The embedded log is not asked.
+**Cost.** A first start on such a topic needs one more argument, and waits for Kafka before it leads. The embedded log is asked only about streams that the job has read before.

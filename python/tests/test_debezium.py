@@ -18,7 +18,7 @@ from uuid import UUID
 import msgspec
 import pytest
 import tarn
-from known_issues import launch, script
+from known_issues import launch, script, settled, stop
 from support import JOBS, PROGRAMS, ROOT, SERVERS, Launcher, server, wait_for
 from tarn.testing import JobFailed, TestRun
 
@@ -420,6 +420,22 @@ for name in {}:
         job.await_protection()
         job.send("second", 7)
         assert job.values("second-out", 1) == [{"n": 1}]
+
+
+def test_no_discard_empties_a_table_whose_rows_the_embedded_log_has_deleted(tmp_path: Path) -> None:
+    code = """
+job = tarn.Job("credits", version={})
+table = job.source("in", tarn.Debezium(int, dict, columns=""), name="table")
+job.source("asks", int).key_by(lambda it: it).join_table(table, lambda _, row: row, name="join").sink("out")
+"""
+    change = {"key": '{"id": 7}', "value": {"op": "c", "after": {"n": 1}, "source": {"ts_ms": 1, "lsn": 1}}}
+    with launch(tmp_path, code.format(0), "--retention=1s", "--checkpoint-interval=1s") as job:
+        job.await_protection()
+        job.tarn("send", "in", input=json.dumps(change))
+        wait_for(lambda: not job.tarn("tail", "in", "--no-follow"))
+        stop(job)
+    with launch(tmp_path, code.format(1) + 'job.discard("table", since=1); job.discard("join", since=1)') as job:
+        assert "has lost all before offset 1" in settled(job)
 
 
 def test_a_tombstone_from_after_a_backfill_deletes_unless_its_deletion_has_been_counted(tmp_path: Path) -> None:

@@ -6,9 +6,10 @@
 use crate::admission::import::is_import;
 use crate::job::{Job, plan_of};
 use crate::refusal::Refusal;
+use crate::stores::Stores;
 use std::collections::BTreeSet;
+use tarn_connectors::Result;
 use tarn_connectors::retry::persist;
-use tarn_connectors::{Input, Result};
 use tarn_plan::program::Plan;
 use tarn_protocol::{Epoch, Record, VertexId};
 
@@ -39,9 +40,13 @@ pub(crate) async fn vet(
     is_named: impl Fn(&str) -> bool,
 ) -> Result<(), Refusal> {
     let table_sources = job.program.table_sources();
-    for (id, vertex) in job.plan.vertices.iter().enumerate().filter(|_| job.settings.kafka.is_some()) {
+    for (id, vertex) in job.plan.vertices.iter().enumerate() {
         let Some((stream, source)) = vertex.source.as_ref().zip(vertex.stages.first()) else { continue };
         if heirs.contains(source) || job.program.names_starting_offsets(source) || is_named(stream) {
+            continue;
+        }
+        // The embedded log makes any stream that it is asked about, and keeps only those of the job's own folder.
+        if job.settings.kafka.is_none() && former.is_none_or(|former| former.inputs().all(|it| it != stream)) {
             continue;
         }
         // A stream of plain records, such as prices, may be meant to count only from its oldest message on.
@@ -54,7 +59,7 @@ pub(crate) async fn vet(
         let mut tables = table_sources.iter().filter(|(_, sources)| sources.contains(source)).map(|(table, _)| table);
         let Some(table) = tables.find(|table| would_lack_rows(table)) else { continue };
         let stores = job.stores(0, Epoch::default()).map_err(|error| Refusal(format!("{error:#}")))?;
-        let look = || find_lost_start(&*stores.input, stream);
+        let look = || find_lost_start(&stores, stream);
         if let Some((partition, offset)) =
             persist("see where a table's topic begins", look).await.map_err(Refusal::from)?
         {
@@ -70,10 +75,10 @@ pub(crate) async fn vet(
 }
 
 /// A partition that does not begin at offset 0, with its first offset. Compaction leaves that as it is.
-pub(super) async fn find_lost_start(input: &dyn Input, stream: &str) -> Result<Option<(u32, u64)>> {
-    if input.identity(stream).await?.is_none() {
+pub(super) async fn find_lost_start(stores: &Stores, stream: &str) -> Result<Option<(u32, u64)>> {
+    if stores.kafka.is_some() && stores.input.identity(stream).await?.is_none() {
         return Ok(None);
     }
-    let firsts = input.extent(stream).await?.offsets.into_iter().map(|held| held.start);
+    let firsts = stores.input.extent(stream).await?.offsets.into_iter().map(|held| held.start);
     Ok((0..).zip(firsts).find(|(_, first)| *first > 0))
 }

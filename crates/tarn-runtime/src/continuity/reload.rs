@@ -105,7 +105,7 @@ impl Reload {
                     "Kafka compacts topic {stream:?} by the messages' keys, which may not be the table's"
                 )));
             }
-            let is_whole = find_lost_start(&*instance.stores.input, stream).await?.is_none();
+            let is_whole = find_lost_start(&instance.stores, stream).await?.is_none();
             if !is_whole || job.program.starting_offsets(&vertex.stages[0]) != StartingOffsets::Earliest {
                 return Ok(Some(format!("it would not get all that was ever written to topic {stream:?}")));
             }

@@ -239,7 +239,8 @@ fn of_postgres(op: &str, lsn: u64, after: Value, more: Value) -> RawMessage {
     let source = json!({"connector": "postgresql", "ts_us": START_US + lsn / 10, "lsn": lsn});
     let mut value = json!({"op": op, "after": after, "source": source});
     value.as_object_mut().unwrap().extend(more.as_object().cloned().unwrap_or_default());
-    RawMessage { value: value.to_string().into(), ..write(1, 0, "") }
+    let headers = vec![Header::new("__debezium.context.connectorName", "postgresql")];
+    RawMessage { value: value.to_string().into(), headers, ..write(1, 0, "") }
 }
 
 /// The column `v` of each row that these messages give, or why the job has stopped.
@@ -268,8 +269,11 @@ fn a_text_that_reads_as_a_placeholder_is_kept_where_nothing_can_have_been_left_o
     // With REPLICA IDENTITY USING INDEX, `before` has defaults for the columns that the index lacks.
     let in_part = of_postgres("u", 20, odd.clone(), json!({"before": {"v": ""}}));
     assert_eq!(values::<String>("", [write("c", 1, &plain), in_part]).unwrap(), ["plain", "plain"]);
-    let moved = RawMessage { headers: vec![Header::new("__debezium.oldkey", "2")], ..write("c", 20, &odd) };
-    assert!(values::<String>("", [write("c", 1, &plain), moved]).unwrap_err().contains("REPLICA IDENTITY FULL"));
+    let insert = write("c", 20, &odd);
+    for headers in [[&insert.headers[..], &[Header::new("__debezium.oldkey", "2")]].concat(), Vec::new()] {
+        let messages = [write("c", 1, &plain), RawMessage { headers, ..insert.clone() }];
+        assert!(values::<String>("", messages).unwrap_err().contains("REPLICA IDENTITY FULL"));
+    }
 }
 
 #[test]
