@@ -51,6 +51,7 @@ A row costs about 45 bytes more. Format 28 left a key's deletion beside its next
 | `--start-at` must clear the stage's places | The offsets already show that a message is read again, so nothing has to tell the stage |
 | A dropped repeat need leave no trace | If the topic is read again, compaction may have left only that copy. The oracle found this |
 | A repeated tombstone is at the offset right after its deletion | Not if other keys' messages come between, as an older test has them. Only a gap leaves a doubt |
+| Either copy of a truncation will do as the last one | The second may arrive first, and must still outdate what was repeated before it. With a tie of milliseconds between partitions, that showed in 9 of the oracle's first 50,000 histories |
 | The boundary of a backfill need only judge a tombstone by its message's time | That [loses the row](bugs/clients-513-a-tombstone-before-until.md) of a key that is deleted and inserted just before `--until` |
 | An update whose `before` has a column has no placeholder in it | `before` has defaults for the columns that a replica identity lacks |
 | After a gap, no earlier row may ever fill a column | Only messages that were in the partition at the gap can have replaced one. The wider rule would have stopped jobs for good after any first load |

@@ -65,7 +65,11 @@ impl Known {
             return true;
         }
         let places = event.place.zip(self.place);
-        let is_surely_later = origin == Some(Origin::Log) && places.is_some_and(|(own, last)| last.is_through(own));
+        // An insert that has waited for a deletion is logged before it, and may be committed within the same millisecond.
+        let is_tied =
+            event.is_time_coarse && places.is_some_and(|(own, last)| own.time_us == last.time_us && own.has_lsn());
+        let is_surely_later =
+            origin == Some(Origin::Log) && !is_tied && places.is_some_and(|(own, last)| last.is_through(own));
         let has_been_passed = event.arrival.stamp().after(self.stamp).is_none() && !is_surely_later;
         has_been_passed
             || match &event.action {
@@ -74,11 +78,7 @@ impl Known {
                     let is_next = it.offset + 1 == offset || gap_end.is_none_or(|end| end <= it.offset);
                     it.is_deletion && it.partition == partition && is_next
                 }),
-                // It may have waited for the deletion, and been committed within the same millisecond.
-                Action::Write(_, Operation::Insert, _) if event.is_time_coarse && self.row.is_none() => {
-                    let is_tied = places.is_some_and(|(own, last)| own.time_us == last.time_us);
-                    places.is_some_and(|(own, last)| own.is_through(last) && !(is_tied && own.has_lsn()))
-                }
+                Action::Write(_, Operation::Insert, _) if is_tied && self.row.is_none() => false,
                 _ => places.is_some_and(|(own, last)| own.is_through(last)),
             }
     }
@@ -288,9 +288,11 @@ impl<R: DebeziumRows> Table<R> {
             Truncation { table: event.table, place: event.place, time_us: event.time_us, partition, written_us };
         let last = keys.last_truncation(event.table);
         let is_first_copy = last.is_none_or(|last| last.place.is_none() || last.place != event.place);
-        match last.filter(|last| is_first_copy && last.outdates(event)) {
-            Some(later) => self.expect_order(event, later.partition),
-            None => keys.note_truncation(truncation),
+        match last {
+            Some(later) if is_first_copy && later.outdates(event) => self.expect_order(event, later.partition),
+            // The changes that were repeated between the two copies are older than the second.
+            Some(copy) if !is_first_copy && copy.written_us > written_us => {}
+            _ => keys.note_truncation(truncation),
         }
 
         let expect_order = |known: &Known| {
