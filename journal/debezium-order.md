@@ -37,12 +37,22 @@ These options were weighed in a model of one partition, with 3,000 histories eac
 `crates/tarn/tests/debezium_oracle.rs` draws a database's transactions, the connector's repeats and snapshots, and Kafka's partitions and compaction, for four databases. The table must end equal to the database, unless the job stops for want of `REPLICA IDENTITY FULL`, or because a key is inserted and deleted while a truncation waits in another partition.
 Where every repeat shows that it is one, no key may go back.
 
-RESULTS
+| code | histories | wrong | stopped |
+| --- | --- | --- | --- |
+| The old rules | 1,000 | 283 | 93 |
+| The first draft | 2,000 | 8, of which some were stops that the oracle did not yet allow | 139 |
+| The second | 50,000 | 9 | 3,065 |
+| The present rules | 50,000 | 0 | 3,062 |
+
+It has no exports and no timed source. Those have tests of their own.
+
+Each kind of message was also taken from the real connector for PostgreSQL. MySQL 9.6 with GTIDs and Debezium 3.4.1 was tried once, without schemas: eleven types, a truncation, an update of the key, and a repeat of all of it.
+The table ended equal to the database, and no key went back. MariaDB, SQL Server and Oracle have met only messages that were made by hand.
 
 ## Stored state
 
 Format 28's two maps are read where the new ones lack a key, and a key moves at its next message. A truncation and an erasure visit all four. So no migration is needed, and a large table pays for none at its start.
-A row costs about 45 bytes more. Format 28 left a key's deletion beside its next row, so both are removed together.
+By its fields, a row costs about 60 bytes more. The cost in time was not measured. Format 28 left a key's deletion beside its next row, so both are removed together.
 
 ## Guesses that were wrong
 
