@@ -838,6 +838,7 @@ Somebody who wrote none of them read every change to an existing test between th
 | `a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_…` | It prunes for the checkpoint that the state counts on, where uploads reserved its objects | Reservations are [deleted](keepers-and-proofs.md#the-keeper). The same reads must work, and the same fetch fail in the end |
 | The simulator's check of what replicas count on | Every joining standby counts on a checkpoint too | Stricter |
 
+
 ## Debezium and tables
 
 | test | change | why |
