@@ -812,3 +812,10 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_a_query_can_make_a_stages_history` | Stricter. It had pinned a wrong value |
 | `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
 | `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |
+
+## Values and files
+
+| test | change | why |
+| --- | --- | --- |
+| `test_just_the_valid_objects_are_read_and_as_python_reads_them` | Its model ignores spaces and hyphens in names, and expects a dead letter for an object with fields and neither column | Those are [the reader's rules](one-reader.md) now. Its messages and its seed are the same |
+| The tests of clients-603 and 604 | They have moved to `test_foreign_writers.py`, and must pass | Stricter. They have a sink, and lists and nested messages, too |

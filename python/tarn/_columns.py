@@ -101,7 +101,7 @@ def _of_class(cls: type, item: Hint, within: tuple[type, ...]) -> Hint:
         return name, _of_type(STANDARD_PARTS.get(cls) or _hints.field_type(cls, name), within)
 
     if typing.is_typeddict(cls):
-        return {"fields": [of_field(name) for name in cls.__annotations__]}
+        return {"fields": [of_field(name) for name in _hints.written_in(cls)]}
     layout, id = _layouts.of(cls), _classes.id_parts(cls)
     if cls is datetime:
         return {"timestamp": [id, _classes.id_parts(timezone), _classes.id_parts(timedelta)]}

@@ -117,7 +117,7 @@ def _fields(request: Any, wanted: str) -> dict[str, Field]:
             it.name: Field(it.encode_name, it.type, not it.required and it.default is not None)
             for it in msgspec.structs.fields(request)
         }
-    if not any(wanted in getattr(base, "__annotations__", ()) for base in cls.__mro__):
+    if not any(wanted in _hints.written_in(base) for base in cls.__mro__):
         return {}
     # The defaults of any other kind of class are not known.
     has_default = not _hints.is_typed_dict(cls)

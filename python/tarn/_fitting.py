@@ -5,14 +5,13 @@ that have changed since the version that stored it.
 """
 
 import collections
-import contextlib
 import enum
 import itertools
 import typing
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from tarn import _hints, _keys, _layouts
+from tarn import _hints, _keys, _layouts, _numpy
 
 # By a part's name, its type in words.
 Outline = Mapping[str, str]
@@ -28,7 +27,7 @@ def _members(hint: Any) -> Iterator[tuple[type, tuple[Any, ...]]]:
             yield from _members(parameters[0] if parameters else member.__supertype__)
         elif cls is typing.Literal or cls is None:
             yield from ((type(it), ()) for it in parameters or [None])
-        # NumPy's numbers are stored as Python's.
+        # NumPy's numbers pass for Python's.
         elif (
             not isinstance(cls, type) or cls is Any or getattr(cls, "_is_protocol", False) or cls.__module__ == "numpy"
         ):
@@ -66,11 +65,7 @@ class Declared:
         if issubclass(cls, enum.Enum):
             self.outline |= {f"{cls.__qualname__}.{name}": "a member" for name in cls.__members__}
         elif layout or _hints.is_typed_dict(cls):
-            # Hints that are text may name what only a type checker can find.
-            with contextlib.suppress(Exception):
-                fields |= {
-                    name: it for name, it in typing.get_type_hints(cls).items() if not layout or name in layout.fields
-                }
+            fields |= {name: it for name, it in _hints.of_fields(cls).items() if not layout or name in layout.fields}
         self.outline |= {f"{cls.__qualname__}.{name}": _words(it) for name, it in fields.items()}
         return list(fields.values())
 
@@ -93,7 +88,7 @@ class Fitting:
     def _misfit(self, value: object, hint: Any, part: str) -> str | None:
         if id(hint) not in self._known_members:
             self._known_members[id(hint)] = hint, list(_members(hint))
-        found = None
+        value, found = _numpy.to_python(value) if _numpy.is_scalar(value) else value, None
         for cls, parameters in self._known_members[id(hint)][1]:
             if self._is_a(value, cls, parameters):
                 misfits = itertools.starmap(self._misfit, self._parts(value, cls, parameters, part))

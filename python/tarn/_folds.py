@@ -24,14 +24,14 @@ def way_of(function: Any, initial: object, *, returns: bool, is_merge: bool) -> 
 
 
 def _result_hint(function: Any) -> Any:
-    """As it is written, if any of the function's hints names what cannot be found from here."""
+    """As it is written, if it names what cannot be found from here."""
     if (hint := _hints.result_type(function)) is not Any:
         return hint
     try:
-        hint = inspect.signature(function).return_annotation
+        hint = _hints.signature(function).return_annotation
     except (TypeError, ValueError):
         return Any
-    return Any if hint is inspect.Signature.empty else hint
+    return Any if hint is inspect.Signature.empty else getattr(hint, "__forward_arg__", hint)
 
 
 def _admits_none(hint: Any) -> bool:

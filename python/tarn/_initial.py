@@ -4,7 +4,6 @@ import dataclasses
 import enum
 import functools
 import numbers
-import typing
 import zlib
 from collections.abc import Callable, Iterator, Sized
 from datetime import date, time, timedelta, tzinfo
@@ -42,7 +41,7 @@ class Initial:
         hint = make or _hints.parameter_type(function, index)
         if hint is Any:
             raise PlanError(f'stage "{stage}" does not say what its state is; give that parameter a type hint')
-        return Initial(stage, type(None) if hint is None else typing.get_origin(hint) or hint)
+        return Initial(stage, type(None) if hint is None else _hints.class_of(hint))
 
     @functools.cached_property
     def is_fresh(self) -> bool:

@@ -1,6 +1,7 @@
 """Which classes a record or a state may hold, and how the engine takes their objects apart and rebuilds them."""
 
 import collections
+import contextvars
 import dataclasses
 import enum
 import functools
@@ -23,6 +24,9 @@ Direct = tuple[type, tuple[str, ...], list[type] | None]
 
 # In a key, a whole Decimal with more zeros than this keeps an exponent.
 ZEROS_MAX = 64
+
+# The ids of the cached values that `_can_store` is trying.
+_trials = contextvars.ContextVar[tuple[int, ...]]("trials", default=())
 
 
 class Layout(NamedTuple):
@@ -140,25 +144,37 @@ def of(cls: Any) -> Layout | None:
             is_closed=True,
         )
     if "numpy.generic" in bases:
-        # A key keeps the bytes under which earlier releases stored its state.
-        return Layout((), None, _numpy.to_python, lambda number: number.item())
+        return _of_scalar(cls, bases)
     if bases == {"numpy.ndarray", "builtins.object"}:
         return Layout((), _build_array, _dump_array, has_buffer=True)
     return None
+
+
+def _of_scalar(cls: type, bases: set[str]) -> Layout:
+    """A number or a boolean keeps its class, by which it computes. In a key it is Python's, which it equals."""
+    is_real = bases & {"numpy.integer", "numpy.floating", "numpy.bool", "numpy.bool_"} and cls.__module__ == "numpy"
+    if not is_real or cls.__name__ in ("timedelta64", "longdouble"):
+        return Layout((), None, _numpy.to_python, _item)
+    return Layout(("<scalar>",), cls, lambda number: (number.item(),), _item)
+
+
+def _item(scalar: Any) -> Any:
+    return scalar.item()
 
 
 def is_changeable(cls: Any) -> bool:
     """Whether its objects can be changed in place, so that it matters which of them are one."""
     options = getattr(cls, "__struct_config__", None) or getattr(cls, "__dataclass_params__", None)
     constants = (tuple, enum.Enum, date, time, timedelta, timezone, ZoneInfo, UUID, Decimal)
-    return not issubclass(cls, constants) and not getattr(options, "frozen", False)
+    is_scalar = cls.__module__ == "numpy" and cls.__name__ != "ndarray"
+    return not (issubclass(cls, constants) or is_scalar or getattr(options, "frozen", False))
 
 
 def _of_fields(cls: type, names: tuple[str, ...], build: Function) -> Layout:
     """If an object has attributes that are no fields, a dictionary of them follows the fields. Equality ignores them."""
     members = {name: member for base in reversed(cls.__mro__) for name, member in vars(base).items()}
-    caches = (name for name, member in members.items() if isinstance(member, functools.cached_property))
-    left_out = {*names, *caches, "__orig_class__"}
+    caches = {name for name, member in members.items() if isinstance(member, functools.cached_property)}
+    left_out = {*names, "__orig_class__"}
     # Names with two underscores in front are a library's own, such as a struct's cached hash.
     slots = [name for name, it in members.items() if type(it) is types.MemberDescriptorType and name[:2] != "__"]
     slots = [name for name in slots if name not in left_out]
@@ -172,6 +188,8 @@ def _of_fields(cls: type, names: tuple[str, ...], build: Function) -> Layout:
         others = getattr(value, "__dict__", {}).keys() - left_out
         if slots:
             others.update(name for name in slots if hasattr(value, name))
+        if caches:
+            others -= {name for name in caches & others if not _can_store(vars(value)[name])}
         if not others:
             return dump_fields(value)
         return *dump_fields(value), {name: getattr(value, name) for name in sorted(others)}
@@ -188,6 +206,25 @@ def _of_fields(cls: type, names: tuple[str, ...], build: Function) -> Layout:
         return built
 
     return Layout(names, build_all, dump, dump_fields, None if slots else _direct_in_dict(cls, names))
+
+
+def _can_store(cached: object) -> bool:
+    """The value of a cached property may be anything, and may lead back to its owner. That fails the outermost trial."""
+    outer = _trials.get()
+    if id(cached) in outer:
+        raise RecursionError
+    token = _trials.set((*outer, id(cached)))
+    try:
+        _native.encoded(cached)
+    except TypeError:
+        return False
+    except RecursionError:
+        if outer:
+            raise
+        return False
+    finally:
+        _trials.reset(token)
+    return True
 
 
 def _direct_in_slots(cls: type, names: tuple[str, ...]) -> Direct | None:

@@ -106,8 +106,8 @@ def _of_function(
     names = [it for it in ast.walk(source) if isinstance(it, ast.Name) and not isinstance(it.ctx, ast.Load)]
     own = {it.id for it in names} | {it.arg for it in ast.walk(source) if isinstance(it, ast.arg)}
     values = {name: value for name, value in function.__globals__.items() if name not in own}
-    parameters = list(inspect.signature(function).parameters)
-    values |= {name: it.default for name, it in inspect.signature(function).parameters.items()}
+    parameters = list(_hints.signature(function).parameters)
+    values |= {name: it.default for name, it in _hints.signature(function).parameters.items()}
     for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
         own.add(name)
         values[name] = None if cell == CellType() else cell.cell_contents

@@ -35,6 +35,18 @@ def wanted(record_type: Any, time: object = None) -> str:
     return json.dumps(_of_type(types.type_info(record_type), (), time))
 
 
+def has_defaults(record_type: Any) -> bool:
+    """Whether any class within it takes a message that lacks one of its fields."""
+    nodes: list[Any] = [types.type_info(record_type)]
+    for node in nodes:
+        if isinstance(node, types.Field) and not node.required:
+            return True
+        values = (it if type(it) is tuple else [it] for it in msgspec.structs.astuple(node))
+        parts = (it for value in values for it in value if isinstance(it, types.Type | types.Field))
+        nodes += [it for it in parts if not any(it is seen for seen in nodes)]
+    return False
+
+
 def wanted_by_message(descriptor: Any) -> str:
     return json.dumps(_of_message(descriptor, ()))
 

@@ -1,25 +1,20 @@
-"""Open bugs of the PostgreSQL sink, the formats and the gateways; see docs/known-issues.md."""
+"""Open bugs of the PostgreSQL sink and the gateways; see docs/known-issues.md."""
 
 import json
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-import tarn
 import test_postgres
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, text_format
 from known_issues import expect, known_issue, launch
 from support import PATIENCE_S, reserve_port, wait_for
-from test_formats import read, registry
 from test_postgres import create
 
 address = test_postgres.address
 
 # Each row shows the level at which its own transaction commits.
 LEVELS = "CREATE TABLE t (id int, it text DEFAULT current_setting('synchronous_commit'))"
-HEADER = b"\0\0\0\0\1"
 
 
 @known_issue("clients-601")
@@ -72,29 +67,6 @@ def test_a_request_with_a_field_that_is_no_column_does_not_stop_the_job(address:
         pay(job.variables["TARN_URL"], {"id": 2, "it": 2}, "100ms")
         outcome = wait_for(lambda: job.status().get("error") or ("2" in database.values() and "written"))
     expect(str(outcome).partition(";")[0], "written", symptom='table t has no column "xmin"')
-
-
-@known_issue("clients-603")
-def test_a_message_whose_avro_schema_is_just_bytes_has_no_length() -> None:
-    with registry('"bytes"') as schemas:
-        records, _ = read(tarn.Avro(schemas, '"bytes"'), HEADER + b"hello", HEADER + b"\4ab")
-    expect(sorted(records), sorted([repr(b"hello"), repr(b"\4ab")]), symptom=[repr(b"ab")])
-
-
-PAYMENT = """name: "payment.proto" syntax: "proto3"
-message_type { name: "Payment" field { name: "cents" number: 1 type: TYPE_INT32 } }"""
-
-
-@known_issue("clients-604")
-def test_a_number_that_its_writer_has_widened_is_not_cut_to_32_bits() -> None:
-    pool = descriptor_pool.DescriptorPool()
-    pool.Add(text_format.Parse(PAYMENT, descriptor_pb2.FileDescriptorProto()))
-    payment: Any = message_factory.GetMessageClass(pool.FindMessageTypeByName("Payment"))
-    # After the index comes field 1, with 2 ** 32 + 5.
-    message = HEADER + b"\0" + b"\x08\x85\x80\x80\x80\x10"
-    with registry('syntax = "proto3"; message Payment { int64 cents = 1; }') as schemas:
-        records, reasons = read(tarn.Protobuf(payment, schemas), message)
-    expect((records, len(reasons)), ([], 1), symptom=([repr(payment(cents=5))], 0))
 
 
 SILENT = """

@@ -99,6 +99,11 @@ def write(database: Database, folder: Path, rows: str, upsert: bool = False) -> 
         ("interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05"),
         ("timetz", "time(12, tzinfo=ZoneInfo('Asia/Tokyo'))", "12:00:00+09"),
         ("jsonb[]", "[[], []]", "{[],[]}"),
+        ("interval day", "timedelta(hours=23)", "23:00:00"),
+        ("interval year", "'400 days'", "400 days"),
+        ("interval hour to minute[]", "[timedelta(seconds=119)]", "{00:01:59}"),
+        ("oid", "-1", "-1"),
+        ("money", "'1,5'", "$1.50"),
     ],
 )
 def test_a_value_arrives_unchanged_or_is_set_aside(
@@ -116,6 +121,10 @@ def test_a_value_arrives_unchanged_or_is_set_aside(
         ("it int", "Sale(5)", "5"),
         ("it timetz", "dict(it=time(12, tzinfo=timezone(timedelta(hours=9))))", "12:00:00+09"),
         ("it int", "Compact(5)", "5"),
+        ("it interval day", "dict(it=timedelta(days=2))", "2 days"),
+        ("it interval minute[], other interval day", "dict(it=[timedelta(minutes=2)])", "{00:02:00}"),
+        ("It int", "dict(It=5)", "5"),
+        ('"IT" int, it int', "dict(IT=4, it=5)", "5"),
         ("it interval", "dict(it=timedelta(seconds=-90))", "-00:01:30"),
         ("it int, unit currency DEFAULT 'EUR'", "dict(it=5)", "5"),
     ],

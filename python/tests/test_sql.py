@@ -221,7 +221,10 @@ def test_just_the_valid_objects_are_read_and_as_python_reads_them(rehearsal: Reh
         )
         try:
             row = json.loads(text)
-            if isinstance(row, dict) and (
+            if not isinstance(row, dict):
+                continue
+            row = {re.sub(r"[\s-]", "", name): value for name, value in row.items()}
+            if (not row or row.keys() & {"k", "n"}) and (
                 row.get("n") is None or (type(row["n"]) is int and -(2**63) <= row["n"] < 2**63)
             ):
                 expected.append((row.get("k"), row.get("n")))
@@ -295,6 +298,12 @@ REFUSED = {
     "SELECT ¤x::TEXT FROM t": "CAST from DOUBLE to TEXT",
     "SELECT k FROM t WHERE regexp_matches(¤k, '(')": "unclosed group",
     "SELECT k FROM t WHERE ¤ts - ts > INTERVAL '1' HOUR": "date_diff",
+    "SELECT k ¤ISNULL FROM t": "write IS NULL",
+    "SELECT 'one ' ¤'text' FROM t": "join texts with ||",
+    "SELECT n * 10¤k FROM t": "only digits",
+    "SELECT ts + INTERVAL '1' ¤decades FROM t": "give the interval a unit",
+    "SELECT k FROM t WHERE regexp_matches(¤k, '[a&&b]')": "within a pattern's brackets",
+    "SELECT k FROM t WHERE regexp_matches(¤k, '[[a]b]')": "within a pattern's brackets",
     "SELECT k FROM t WHERE ¤n & 1 = 0": "the operator &",
     "SELECT k FROM t WHERE ¤k IN (SELECT k FROM plain)": "IN with a subquery",
     "¤SELECT DISTINCT k FROM t": "DISTINCT",

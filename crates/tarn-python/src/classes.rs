@@ -21,7 +21,7 @@ pub struct Class {
     pub fields: Vec<Py<PyString>>,
     /// Gives an object's parts as a tuple.
     pub dump: Option<Py<PyAny>>,
-    /// Takes the place of `dump` in a key, if equal objects may have different parts.
+    /// Takes the place of `dump` in a key, if equal objects may have different parts. What is no tuple stands for itself.
     pub dump_key: Option<Py<PyAny>>,
     /// Makes an object of its parts. Without it, `dump` gives a plain value that is stored in the object's place.
     pub build: Option<Py<PyAny>>,

@@ -63,7 +63,7 @@ pub struct Format(Arc<Kind>);
 enum Kind {
     Plain(Arc<Object>),
     /// Its function is not shown a byte order mark.
-    JsonReader(Arc<Object>),
+    JsonReader(Arc<JsonReader>),
     /// With the module that makes the objects of logical types, and the function that makes the job's type.
     AvroReader(Avro, Arc<(Object, Object)>),
     AvroWriter(Avro, Arc<Object>),
@@ -76,6 +76,28 @@ enum Kind {
     TimedChangelog(TimedChangelog<Format, Format>, Arc<Object>),
     /// A source's format, with what its records want of a file's row, and the function that decodes that row's JSON.
     WithRows(Format, Arc<(Wanted, Object)>),
+}
+
+struct JsonReader {
+    decode: Object,
+    wanted: Wanted,
+    /// Otherwise a message that `decode` takes has every field under its own name.
+    has_defaults: bool,
+}
+
+impl JsonReader {
+    fn read(&self, py: Python<'_>, json: &[u8]) -> Result<Object, Error> {
+        let decode = |json: &[u8]| self.decode.call1(py, (json,)).or_reason(py);
+        let respelt = || str::from_utf8(json).map_or(Ok(None), |json| self.wanted.respelt(json));
+        if !self.has_defaults {
+            return decode(json)
+                .or_else(|error| respelt().ok().flatten().map_or(Err(error), |it| decode(it.as_bytes())));
+        }
+        match respelt() {
+            Ok(respelt) => decode(respelt.as_ref().map_or(json, String::as_bytes)),
+            Err(reason) => decode(json).and(Err(reason.into())),
+        }
+    }
 }
 
 impl From<Kind> for Format {
@@ -92,8 +114,9 @@ impl Format {
     }
 
     #[staticmethod]
-    fn json_reader(function: Object) -> Format {
-        Kind::JsonReader(function.into()).into()
+    fn json_reader(decode: Object, wanted: &str, has_defaults: bool) -> PyResult<Format> {
+        let wanted = serde_json::from_str(wanted).map_err(invalid)?;
+        Ok(Kind::JsonReader(JsonReader { decode, wanted, has_defaults }.into()).into())
     }
 
     #[staticmethod]
@@ -222,7 +245,7 @@ impl Decode<Object> for Format {
         python(|py| {
             let decoded = match &*self.0 {
                 Kind::Plain(decode) => decode.call1(py, (message.payload()?,)),
-                Kind::JsonReader(decode) => decode.call1(py, (without_byte_order_mark(message.payload()?),)),
+                Kind::JsonReader(reader) => return reader.read(py, without_byte_order_mark(message.payload()?)),
                 Kind::AvroReader(avro, helpers) => {
                     let (logical, convert) = &**helpers;
                     convert.call1(py, (avro.build(message, &Objects(logical.bind(py)))?,))
@@ -247,6 +270,10 @@ impl Decode<Object> for Format {
         python(|py| {
             let decoded = match &*self.0 {
                 Kind::Plain(decode) => decode.call1(py, (row.payload()?,)),
+                Kind::JsonReader(reader) => {
+                    let record = reader.decode.call1(py, (row.to_json(&reader.wanted)?,)).or_reason(py)?;
+                    return row.check_fills(&reader.wanted).map(|()| record);
+                }
                 Kind::WithRows(_, rows) => rows.1.call1(py, (row.to_json(&rows.0)?,)),
                 Kind::AvroReader(avro, helpers) => {
                     let (logical, convert) = &**helpers;

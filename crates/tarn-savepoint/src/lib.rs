@@ -8,19 +8,23 @@
 //! `docs/savepoints.md` has the format, and `journal/savepoints.md` the reasons. Most calls block, and must be made
 //! inside a Tokio runtime that has threads of its own.
 
+mod calendar;
 mod export;
 mod import;
 mod listing;
 mod manifest;
 mod marks;
 mod models;
+mod parquet_file;
 mod place;
 mod store;
 #[cfg(test)]
 mod tests;
 
+pub use calendar::Calendar;
 pub use export::{Checkpoint, Draft, Resources};
-pub use import::{batches, describe, import, is_outage, metadata_of};
+pub use import::{describe, import, is_outage};
 pub use listing::{FoundFile, Listing, find_files};
+pub use parquet_file::{Batches, batches, metadata_of};
 pub use place::Place;
 pub use store::is_checkpoint_lost;

@@ -8,7 +8,7 @@ use arrow_array::{Array, StructArray};
 use arrow_schema::{DataType, FieldRef, Schema, TimeUnit};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{Compression, ConvertedType, LogicalType, Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescPtr;
@@ -17,9 +17,10 @@ use std::fs::File;
 use std::sync::Arc;
 use tarn::backfill::wire::Columns;
 use tarn::backfill::{Cell, Field};
+use tarn_savepoint::{Batches, Calendar};
 
 struct ParquetFile {
-    batches: ParquetRecordBatchReader,
+    batches: Batches,
     rows_read: u64,
     row_count: u64,
     notes: Notes,
@@ -32,6 +33,7 @@ struct Notes {
     is_json: bool,
     /// Spark's timestamps are instants, but their type does not say so.
     is_instant: bool,
+    has_old_calendar: bool,
     /// For integers that are durations.
     unit: Option<TimeUnit>,
     /// For timestamps whose writer has noted a zone.
@@ -48,7 +50,7 @@ pub(super) fn open(file: File) -> Result<Box<dyn Reader>> {
     let whole = |metadata: &ArrowReaderMetadata| DataType::Struct(metadata.schema().fields().clone());
     let (mut plain, written) = (whole(&metadata), written_type(footer.file_metadata()));
     let mut leaves = footer.file_metadata().schema_descr().columns().iter().enumerate();
-    let notes = Notes::of(&mut plain, written.as_ref(), &mut leaves, &file)?;
+    let notes = Notes::of(&mut plain, written.as_ref(), &mut leaves, &file, Calendar::of(footer.file_metadata()))?;
     if let Some(DataType::Struct(fields)) = Some(plain).filter(|plain| *plain != whole(&metadata)) {
         let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
         metadata = ArrowReaderMetadata::try_new(footer.clone(), options)?;
@@ -80,11 +82,12 @@ impl Notes {
         written: Option<&DataType>,
         leaves: &mut dyn Iterator<Item = (usize, &ColumnDescPtr)>,
         file: &File,
+        calendar: Calendar,
     ) -> Result<Notes> {
         let (mut notes, mut parts) = (Notes::default(), parts_of(plain).to_vec());
         for (index, part) in parts.iter_mut().enumerate() {
             let (mut kind, written) = (part.data_type().clone(), written.and_then(|it| parts_of(it).get(index)));
-            notes.parts.push(Notes::of(&mut kind, written.map(|it| it.data_type()), leaves, file)?);
+            notes.parts.push(Notes::of(&mut kind, written.map(|it| it.data_type()), leaves, file, calendar)?);
             Arc::make_mut(part).set_data_type(kind);
         }
         match plain {
@@ -97,6 +100,7 @@ impl Notes {
                 notes.is_json = leaf.converted_type() == ConvertedType::JSON;
                 notes.unit = if let Some(DataType::Duration(unit)) = written { Some(*unit) } else { None };
                 let is_int96 = leaf.physical_type() == Type::INT96;
+                notes.has_old_calendar = calendar.is_old(is_int96);
                 notes.is_instant = is_int96 && !matches!(written, Some(DataType::Timestamp(_, None)));
                 if is_int96 && exceeds_nanoseconds(file, index).context("it is damaged")? {
                     *plain = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -176,14 +180,17 @@ impl Notes {
         }
         macro_rules! time_of_day {
             ($type:ty) => {
-                array
-                    .as_primitive::<$type>()
-                    .value_as_time(index)
-                    .map_or(Cell::Null, |it| Cell::Text(it.to_string().into()))
+                array.as_primitive::<$type>().value_as_time(index).map_or_else(
+                    || Cell::Unreadable("Time, beyond the day,".into()),
+                    |it| Cell::Text(it.to_string().into()),
+                )
             };
         }
         match array.data_type() {
             _ if array.is_null(index) => Cell::Null,
+            _ if self.has_old_calendar && Calendar::doubts(array, index) => {
+                Cell::Unreadable(format!("{}, {},", array.data_type(), Calendar::DOUBT))
+            }
             DataType::Null => Cell::Null,
             DataType::Boolean => Cell::Boolean(array.as_boolean().value(index)),
             DataType::Int8 => Cell::Integer(value!(Int8Type)),

@@ -109,7 +109,7 @@ impl Lines {
                         let why = why.to_string().replace("line 1 ", "");
                         anyhow!("line {number} is not one whole JSON record ({why}, which has `{rest:.20}`)")
                     };
-                    rows.push(*number, Cell::of_json(json).map_err(unfit)?)?;
+                    rows.push(*number, Cell::of_line(json).map_err(unfit)?)?;
                 }
                 Ok(has_line)
             }

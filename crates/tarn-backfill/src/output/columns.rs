@@ -2,12 +2,16 @@
 
 use super::kinds::{Kind, Name, place_of};
 use anyhow::Result;
-use arrow_array::builder::{BooleanBuilder, Float64Builder, Int64Builder, StringBuilder, UInt64Builder};
+use arrow_array::builder::{
+    BooleanBuilder, Decimal128Builder, Float64Builder, Int64Builder, StringBuilder, UInt64Builder,
+};
+use arrow_array::types::Decimal128Type;
 use arrow_array::{ArrayRef, BinaryArray, ListArray, RecordBatch, StructArray};
 use arrow_buffer::{NullBufferBuilder, OffsetBuffer};
-use arrow_schema::Field;
+use arrow_cast::parse::parse_decimal;
+use arrow_schema::{DataType, Field};
 use serde::Deserialize;
-use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use std::fmt;
 use std::sync::Arc;
@@ -23,6 +27,8 @@ enum Values {
     Signed(Int64Builder),
     Unsigned(UInt64Builder),
     Float(Float64Builder),
+    /// With its digits and its scale.
+    Decimal(Decimal128Builder, u8, i8),
     Text(StringBuilder),
     Json(StringBuilder),
     /// With the length of each list.
@@ -57,6 +63,10 @@ impl Column {
             Kind::Integer { has_huge: false, .. } => Values::Signed(Int64Builder::new()),
             Kind::Integer { has_negative: false, .. } => Values::Unsigned(UInt64Builder::new()),
             Kind::Float => Values::Float(Float64Builder::new()),
+            Kind::Decimal { digits, scale } => {
+                let values = Decimal128Builder::new().with_data_type(DataType::Decimal128(*digits, *scale as i8));
+                Values::Decimal(values, *digits, *scale as i8)
+            }
             Kind::Text => Values::Text(StringBuilder::new()),
             Kind::List(item) => Values::List(Column::new(item).into(), Vec::new(), NullBufferBuilder::new(0)),
             // Parquet has no struct without fields.
@@ -80,6 +90,7 @@ impl Column {
             Values::Signed(mut values) => Arc::new(values.finish()),
             Values::Unsigned(mut values) => Arc::new(values.finish()),
             Values::Float(mut values) => Arc::new(values.finish()),
+            Values::Decimal(mut values, ..) => Arc::new(values.finish()),
             Values::Text(mut values) | Values::Json(mut values) => Arc::new(values.finish()),
             Values::List(items, lengths, mut nulls) => {
                 let items = items.finish();
@@ -107,6 +118,10 @@ impl<'de> DeserializeSeed<'de> for &mut Column {
             Values::Signed(values) => values.append_option(Deserialize::deserialize(json)?),
             Values::Unsigned(values) => values.append_option(Deserialize::deserialize(json)?),
             Values::Float(values) => values.append_option(Deserialize::deserialize(json)?),
+            Values::Decimal(values, digits, scale) => {
+                let parse = |number: &RawValue| parse_decimal::<Decimal128Type>(number.get(), *digits, *scale);
+                values.append_option(Option::deserialize(json)?.map(parse).transpose().map_err(D::Error::custom)?)
+            }
             Values::Text(values) => values.append_option(Option::deserialize(json)?.map(|Name(text)| text)),
             Values::Json(values) => values.append_option(Option::deserialize(json)?.map(RawValue::get)),
             Values::List(..) | Values::Fields(..) => json.deserialize_any(self)?,

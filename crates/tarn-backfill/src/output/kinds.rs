@@ -1,13 +1,17 @@
 //! The narrowest type of column that holds all of an output's JSON.
 
 use serde::Deserialize;
-use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 use std::borrow::Cow;
 use std::fmt;
+use tarn::backfill::wire::DecimalField;
 use tarn_connectors::Message;
 
 /// An object with more names than this is taken for a map, and is kept as JSON.
 const FIELDS_MAX: usize = 4096;
+/// No double needs more digits to be told from the others.
+const FLOAT_DIGITS_MAX: usize = 17;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) enum Kind {
@@ -22,6 +26,11 @@ pub(super) enum Kind {
         has_long: bool,
     },
     Float,
+    /// Only if the job has declared it.
+    Decimal {
+        digits: u8,
+        scale: u8,
+    },
     Text,
     List(Box<Kind>),
     Fields(Vec<(String, Kind)>),
@@ -57,6 +66,28 @@ impl Kind {
     fn of_integer(number: i128) -> Kind {
         let has_long = number.unsigned_abs() > 1 << f64::MANTISSA_DIGITS;
         Kind::Integer { has_negative: number < 0, has_huge: i64::try_from(number).is_err(), has_long }
+    }
+
+    /// A number that no column of numbers would hold is kept as JSON.
+    fn of_number(json: &str) -> Kind {
+        if !json.contains(['.', 'e', 'E']) {
+            let fitting = json.parse().ok().filter(|it| (i128::from(i64::MIN)..=u64::MAX.into()).contains(it));
+            return fitting.map_or(Kind::Json, Kind::of_integer);
+        }
+        let digits = json.split(['e', 'E']).next().unwrap_or(json).trim_matches(['-', '0', '.']);
+        let is_short = digits.len() - usize::from(digits.contains('.')) <= FLOAT_DIGITS_MAX;
+        if is_short && json.parse().is_ok_and(f64::is_finite) { Kind::Float } else { Kind::Json }
+    }
+
+    /// The same, with the fields that the job has declared as decimals.
+    pub fn with_decimals(mut self, decimals: &[DecimalField]) -> Kind {
+        if let Kind::Fields(fields) = &mut self {
+            for DecimalField { name, digits, scale } in decimals {
+                let own = fields.iter_mut().filter(|field| field.0 == *name);
+                own.for_each(|field| field.1 = Kind::Decimal { digits: *digits, scale: *scale });
+            }
+        }
+        self
     }
 
     pub fn and(self, other: Kind) -> Kind {
@@ -106,7 +137,21 @@ impl<'de> DeserializeSeed<'de> for &mut Kind {
     type Value = ();
 
     fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<(), D::Error> {
-        if *self == Kind::Json { IgnoredAny::deserialize(json).map(drop) } else { json.deserialize_any(self) }
+        match self {
+            Kind::Json => IgnoredAny::deserialize(json).map(drop),
+            // Only its text tells a number's digits.
+            Kind::Unknown | Kind::Integer { .. } | Kind::Float => match <&RawValue>::deserialize(json)?.get() {
+                "null" => Ok(()),
+                number if number.starts_with(|it: char| it == '-' || it.is_ascii_digit()) => {
+                    self.visit(Kind::of_number(number))
+                }
+                // A new parser would forget the depth, so that is checked first.
+                other => serde_json::from_str::<serde_json::Value>(other)
+                    .and_then(|_| serde_json::Deserializer::from_str(other).deserialize_any(self))
+                    .map_err(D::Error::custom),
+            },
+            _ => json.deserialize_any(self),
+        }
     }
 }
 

@@ -16,6 +16,7 @@ use parquet::file::properties::WriterProperties;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
+use tarn::backfill::wire::DecimalField;
 use tarn_connectors::local::packed;
 use tarn_connectors::{Message, Written};
 use tarn_plan::program::Plan;
@@ -43,6 +44,7 @@ pub(crate) struct Outputs {
 struct Output {
     /// Unless its messages are only counted.
     place: Option<Place>,
+    decimals: Vec<DecimalField>,
     row_count: u64,
     /// Of packed messages.
     blocks: Vec<Block>,
@@ -69,7 +71,8 @@ impl Outputs {
             {
                 bail!("--output takes a folder, and {url} looks like a file; --format chooses what is written there");
             }
-            let output = Output { place: url.map(Place::new).transpose()?, ..Output::default() };
+            let decimals = profile.decimals.get(name).cloned().unwrap_or_default();
+            let output = Output { place: url.map(Place::new).transpose()?, decimals, ..Output::default() };
             output.claim(order.format).map(|()| output.abandon())?;
             all.insert(name.to_owned(), output);
         }
@@ -162,7 +165,7 @@ impl Output {
         let read = |block: &Block| spool.read(*block).inspect(|_| progress.advance(1));
         // All files have the same columns, so every row has its say first.
         let kinds = self.blocks.par_iter().map(|block| anyhow::Ok(Kind::of_all(messages_in(&read(block)?))));
-        let kind = kinds.try_reduce(|| Kind::Unknown, |one, other| Ok(one.and(other)))?;
+        let kind = kinds.try_reduce(|| Kind::Unknown, |one, other| Ok(one.and(other)))?.with_decimals(&self.decimals);
         ensure!(
             format == FileFormat::Parquet || kind != Kind::Bytes,
             "an output is not JSON, so it needs --format parquet"

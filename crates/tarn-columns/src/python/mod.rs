@@ -225,9 +225,15 @@ fn is_class(id: &ClassId, stored: &[u8]) -> bool {
     id_bytes(id).zip(stored).take(KEY_ID_BYTES).all(|(own, other)| own == *other)
 }
 
-/// A value's head, and each of its parts. A dictionary's keys and values alternate.
+/// The first part of the id of each of NumPy's scalars; see `_layouts.py`.
+const SCALAR_FIELDS_HASH: u32 = 0xa47f_9f97;
+
+/// A value's head, and each of its parts. A dictionary's keys and values alternate. A scalar of NumPy stands for its number.
 fn split(mut value: &[u8]) -> Option<(Head<'_>, Vec<&[u8]>)> {
     let head = take_head(&mut value)?;
+    if head.tag == OBJECT && head.bytes.starts_with(&SCALAR_FIELDS_HASH.to_le_bytes()) {
+        return Some((take_head(&mut value)?, Vec::new()));
+    }
     let parts = (0..count_parts(&head)?).map(|_| take_value(&mut value, 1)).collect::<Option<_>>()?;
     Some((head, parts))
 }

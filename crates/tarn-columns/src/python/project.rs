@@ -97,8 +97,8 @@ impl Hint {
     }
 }
 
-fn integer(mut value: &[u8]) -> Option<i64> {
-    match take_head(&mut value)? {
+fn integer(value: &[u8]) -> Option<i64> {
+    match split(value)?.0 {
         Head { tag: NATURAL, number, .. } => number.try_into().ok(),
         Head { tag: NEGATIVE, number, .. } => Some(!number.cast_signed()),
         Head { tag: tag @ (FALSE | TRUE), .. } => Some((tag == TRUE).into()),

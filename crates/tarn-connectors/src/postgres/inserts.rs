@@ -145,7 +145,7 @@ impl Inserts {
             Err(Failure::Other(error)) => Err(error),
         };
         if refusal.blames_database {
-            let json = self.array_of(&[record])?;
+            let json = self.array_of(fields, &[record])?;
             return Ok(!works(statement(within.execute(&self.target.conversion(), &[&json])).await)?);
         }
         works(statement(within.execute(insert, &[&"[]"])).await)
@@ -179,17 +179,17 @@ impl Inserts {
         let (batching, began) = (self.target.batching, Instant::now());
         let batches = Vec::from_iter(records.chunk_by(|one, next| batching.allows(one) && batching.allows(next)));
         for batches in batches.chunks(PIPELINED_MAX) {
-            self.pipeline(within, &self.statements[fields], batches).await?;
+            self.pipeline(within, fields, batches).await?;
         }
         self.rows_at_once = next_size(self.rows_at_once, records.len(), began.elapsed());
         Ok(())
     }
 
     /// Sends a statement for each batch, and then awaits the answers.
-    async fn pipeline(&self, within: &Transaction<'_>, insert: &Statement, batches: &[&[&str]]) -> Result<(), Failure> {
-        let mut calls = Vec::new();
+    async fn pipeline(&self, within: &Transaction<'_>, fields: &[String], batches: &[&[&str]]) -> Result<(), Failure> {
+        let (insert, mut calls) = (&self.statements[fields], Vec::new());
         for batch in batches {
-            let json = self.array_of(batch)?;
+            let json = self.array_of(fields, batch)?;
             calls.push(async move { within.execute(insert, &[&json]).await.map(drop) }.boxed());
             if let Some(check) = &self.target.deferred_check {
                 calls.push(within.batch_execute(check).boxed());
@@ -207,9 +207,10 @@ impl Inserts {
         Ok(())
     }
 
-    fn array_of(&self, records: &[&str]) -> Result<String, Failure> {
+    fn array_of(&self, fields: &[String], records: &[&str]) -> Result<String, Failure> {
         let unfit = |why| Failure::of_record(format!("a record does not fit table {}: {why}", self.target.name));
-        values::array_of(records, &self.target.columns).map_err(unfit)
+        let are_respelt = fields.iter().any(|field| self.target.type_of(field).is_none());
+        values::array_of(records, &self.target.columns, are_respelt).map_err(unfit)
     }
 }
 

@@ -35,8 +35,8 @@ impl RowKeys {
             Some(spelling) => spelling,
             None => self.spelling.insert(statement(within.prepare(&target.spelling(key))).await?),
         };
-        let json =
-            array_of(&Vec::from_iter(records.iter().map(|it| it.json)), &target.columns).map_err(|_| malformed())?;
+        let json = array_of(&Vec::from_iter(records.iter().map(|it| it.json)), &target.columns, false)
+            .map_err(|_| malformed())?;
         let rows = statement(within.query(spelling, &[&json])).await?;
         let values = rows.iter().map(|row| row.get::<_, Vec<Option<&str>>>(0));
         Ok(values.map(|values| values.into_iter().map(|it| it.map(without_scale)).collect()).collect())

@@ -3,7 +3,7 @@
 use super::Table;
 use super::batching::Batching;
 use super::failure::Failure;
-use super::values::without_domains;
+use super::values::{self, without_domains};
 use crate::{Error, Keyed, Message, Result, Written};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
@@ -36,7 +36,18 @@ const LOOK_UP: &str = "
         ) AS deferred_check,
         current_setting('server_encoding') = 'UTF8' AS is_utf8,
         ARRAY(SELECT part.relname::text FROM pg_partition_tree(found) JOIN pg_class part ON part.oid = relid)
-            || relname::text AS parts
+            || relname::text AS parts,
+        ARRAY(
+            WITH RECURSIVE typed (name, type, modifier) AS (
+                SELECT attname::text, atttypid, atttypmod FROM pg_attribute WHERE attrelid = found AND NOT attisdropped
+                UNION ALL
+                SELECT name, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, greatest(modifier, typtypmod)
+                FROM typed JOIN pg_type ON pg_type.oid = type WHERE typtype = 'd' OR typcategory = 'A'
+            )
+            SELECT name FROM typed
+            WHERE type = 'pg_catalog.interval'::regtype AND format_type(type, modifier) ~ ' (year|month|day|hour|minute)$'
+            ORDER BY name
+        ) AS coarse_intervals
     FROM to_regclass($1) AS found JOIN pg_class ON oid = found WHERE reltype <> 0";
 
 /// A table as the server knows it.
@@ -58,6 +69,8 @@ pub(super) struct Target {
     pub is_utf8: bool,
     /// Its own name and its partitions', as errors give them.
     pub parts: Vec<String>,
+    /// The columns of intervals that have no seconds, such as `interval day`. The server drops whatever is finer.
+    coarse_intervals: Vec<String>,
 }
 
 impl Target {
@@ -91,6 +104,7 @@ impl Target {
             deferred_check: row.try_get("deferred_check")?,
             is_utf8: row.try_get("is_utf8")?,
             parts: row.try_get("parts")?,
+            coarse_intervals: row.try_get("coarse_intervals")?,
         })
     }
 
@@ -124,17 +138,20 @@ impl Target {
 
     /// The statement that writes a JSON array of objects with these `fields`. Other columns get their defaults.
     pub fn insert(&self, fields: &[String]) -> Result<String, Failure> {
-        let (table, columns, values) = (&self.name, listed("", fields), listed("made.", fields));
-        let names = Vec::from_iter(self.columns.iter().map(|column| column.name().to_owned()));
+        let table = &self.name;
         // The server would shorten a long name to a column's, and then find no value under that.
-        if let Some(field) = fields.iter().find(|field| !names.contains(field)) {
-            return Err(Error::fatal(format!("table {table} has no column {field:?}; add it, and start again")).into());
-        }
+        let column_for = |field: &String| {
+            let missing = || Error::fatal(format!("table {table} has no column {field:?}; add it, and start again"));
+            values::column_for(field, fields.iter(), &self.columns).map(|it| it.name().to_owned()).ok_or_else(missing)
+        };
+        let (given, fields) = (fields, &fields.iter().map(column_for).collect::<Result<Vec<_>>>()?);
+        let (columns, values) = (listed("", fields), listed("made.", fields));
+        let names = Vec::from_iter(self.columns.iter().map(|column| column.name().to_owned()));
         let rows = self.rows();
         let Some(key) = &self.upsert_key else {
             return Ok(format!("INSERT INTO {table} ({columns}) SELECT {values} FROM {rows} ORDER BY given.place"));
         };
-        if let Some(absent) = key.iter().find(|column| !fields.contains(column)) {
+        if let Some(absent) = key.iter().find(|column| !given.contains(column)) {
             return Err(Failure::of_record(format!(
                 "a record for {table} has no field {absent:?}, which is in its key"
             )));
@@ -187,10 +204,28 @@ impl Target {
 
     /// Each starts as a row of nulls. If it started as null, the domains of the columns that it leaves out would be checked.
     fn rows(&self) -> String {
-        format!(
+        let rows = format!(
             "json_array_elements($1::text::json) WITH ORDINALITY AS given (fields, place), \
              json_populate_record(ROW((NULL::{0}).*)::{0}, given.fields) AS made",
             self.row_type
+        );
+        self.coarse_intervals.iter().enumerate().fold(rows, |rows, (number, column)| {
+            format!("{rows}, LATERAL (SELECT WHERE {}) AS whole{number}", self.keeps_interval(column))
+        })
+    }
+
+    /// A condition that is true, unless this column would cut its interval short. It then fails as a bad value does.
+    fn keeps_interval(&self, column: &String) -> String {
+        let (made, name) =
+            (listed("made.", std::slice::from_ref(column)), column.replace('\\', r"\\").replace('\'', "''"));
+        let whole = match self.type_of(column).map(Type::kind) {
+            Some(Kind::Array(_)) => "interval[]",
+            _ => "interval",
+        };
+        let field = format!("given.fields -> E'{name}'");
+        format!(
+            "CASE WHEN {made}::{whole} <> (SELECT it FROM json_to_record(json_build_object('it', {field})) AS own (it {whole})) \
+             THEN (({field})::text || E', which column {name} would cut short')::interval IS NULL ELSE true END"
         )
     }
 }
@@ -256,7 +291,7 @@ mod fuzz {
             Written { stream: 0, message: Message::new(None, value) }.append(&mut frame);
             let frames = [frame.repeat(2).into()];
             let Ok(runs) = records(&frames, 1).and_then(|records| runs(&records)) else { return false };
-            let json = crate::postgres::values::array_of(&runs[0].records, &[]).unwrap();
+            let json = crate::postgres::values::array_of(&runs[0].records, &[], false).unwrap();
             assert_eq!(serde_json::from_str::<Vec<IgnoredAny>>(&json).unwrap().len(), 2);
             true
         });

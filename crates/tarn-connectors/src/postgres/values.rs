@@ -10,21 +10,39 @@ use std::fmt::Write;
 use tokio_postgres::types::{Field, Kind, Type};
 
 const NAME_BYTES_MAX: usize = 63;
+/// Those of 32 bits, around which the server wraps any other number.
+const UNSIGNED: [Type; 3] = [Type::OID, Type::XID, Type::CID];
 
 /// A JSON array of these `records`, fit for a table with these `columns`, or why one of them cannot be made so.
-pub(super) fn array_of(records: &[&str], columns: &[Field]) -> Result<String, String> {
-    if !columns.iter().any(|column| needs_care(column.type_())) {
+/// `are_respelt` says that some of their fields are not spelt as their columns are.
+pub(super) fn array_of(records: &[&str], columns: &[Field], are_respelt: bool) -> Result<String, String> {
+    if !are_respelt && !columns.iter().any(|column| needs_care(column.type_())) {
         return Ok(format!("[{}]", records.join(",")));
     }
     let fitted = records.iter().map(|record| fit_object(record, columns)).collect::<Result<Vec<_>, _>>()?;
     Ok(raw(&fitted).get().to_owned())
 }
 
+/// The column for one of a record's `fields`. The server has lowered the name of one that was declared without quotes.
+pub(super) fn column_for<'a, 'c>(
+    field: &str,
+    fields: impl Iterator<Item = &'a String>,
+    columns: &'c [Field],
+) -> Option<&'c Field> {
+    let named = |name: &str| columns.iter().find(|column| column.name() == name);
+    let is_alone = || fields.filter(|it| it.eq_ignore_ascii_case(field)).count() == 1;
+    named(field).or_else(|| named(&field.to_ascii_lowercase()).filter(|_| is_alone()))
+}
+
 fn needs_care(wanted: &Type) -> bool {
     match wanted.kind() {
         Kind::Domain(inner) | Kind::Range(inner) | Kind::Multirange(inner) => needs_care(inner),
         Kind::Array(_) | Kind::Composite(_) => true,
-        _ => [Type::BYTEA, Type::INTERVAL, Type::NAME, Type::CHAR].contains(wanted) || times::TYPES.contains(wanted),
+        _ => {
+            [Type::BYTEA, Type::INTERVAL, Type::NAME, Type::CHAR, Type::MONEY].contains(wanted)
+                || UNSIGNED.contains(wanted)
+                || times::TYPES.contains(wanted)
+        }
     }
 }
 
@@ -36,9 +54,9 @@ fn fit_object(object: &str, columns: &[Field]) -> Result<Box<RawValue>, String> 
     let fields: BTreeMap<String, &RawValue> = serde_json::from_str(object).map_err(|error| error.to_string())?;
     let mut fitted = BTreeMap::new();
     for (name, value) in &fields {
-        let column = columns.iter().find(|column| column.name() == name);
+        let column = column_for(name, fields.keys(), columns);
         let column = column.ok_or_else(|| format!("its type has no place for the field {name:?}"))?;
-        fitted.insert(name, fit(value, column.type_()).map_err(|why| format!("field {name:?}: {why}"))?);
+        fitted.insert(column.name(), fit(value, column.type_()).map_err(|why| format!("field {name:?}: {why}"))?);
     }
     Ok(raw(&fitted))
 }
@@ -51,6 +69,9 @@ fn fit(value: &RawValue, wanted: &Type) -> Result<Box<RawValue>, String> {
         Kind::Array(inner) if json.starts_with('[') => fit_list(json, without_domains(inner)),
         Kind::Range(_) if json.starts_with('[') => check_text(json, wanted).map(|()| value.to_owned()),
         _ if *wanted == Type::BYTEA => fit_bytes(value),
+        _ if (*wanted == Type::MONEY || UNSIGNED.contains(wanted)) && !json.starts_with('"') => {
+            check_text(json, wanted).map(|()| value.to_owned())
+        }
         _ => {
             let text: String = serde_json::from_str(json).map_err(|_| format!("it is no {wanted}; give it as text"))?;
             check_text(&text, wanted)?;
@@ -101,11 +122,23 @@ fn check_text(text: &str, wanted: &Type) -> Result<(), String> {
             parts.iter().skip(1).zip(fields).try_for_each(|(part, field)| check_part(part, field.type_()))
         }
         _ if times::TYPES.contains(wanted) => times::check(text, wanted),
+        _ if UNSIGNED.contains(wanted) && text.trim_ascii().parse::<u32>().is_err() => {
+            Err(format!("{text} is beyond the range of an {wanted}"))
+        }
+        _ if *wanted == Type::MONEY && has_stray_comma(text) => {
+            Err(format!("money would drop the comma of {text:?}; write a number"))
+        }
         _ if *wanted == Type::NAME && text.len() > NAME_BYTES_MAX || *wanted == Type::CHAR && text.len() > 1 => {
             Err(format!("a {wanted} would cut it short"))
         }
         _ => Ok(()),
     }
+}
+
+/// Whether it has a comma that does not set off thousands.
+fn has_stray_comma(amount: &str) -> bool {
+    let is_thousands = |rest: &str| rest.bytes().take_while(u8::is_ascii_digit).count() == 3;
+    !amount.split(',').skip(1).all(is_thousands) || amount.split_once('.').is_some_and(|(_, cents)| cents.contains(','))
 }
 
 /// The parts of an array, a range or a composite value that lie between `marks`, without their quotes.

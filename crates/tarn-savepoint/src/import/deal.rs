@@ -65,6 +65,7 @@ impl Dealt {
         let (mut row, mut cell_count, mut found) = (piece.first_row, 0, vec![Rows::default(); self.blocks.len()]);
         for batch in batches {
             let batch = batch.with_context(|| format!("{} is damaged at or after row {}", piece.file, row + 1))?;
+            piece.calendar().check(&batch).with_context(|| format!("cannot read {}", piece.file))?;
             let mut reader =
                 RowReader::new(&piece.layout, &batch).map_err(|misfit| misfit.in_file(&piece.file, row))?;
             cell_count = reader.cells.len();

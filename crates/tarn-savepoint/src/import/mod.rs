@@ -6,8 +6,6 @@
 mod deal;
 mod pieces;
 
-pub use pieces::{batches, metadata_of};
-
 use crate::manifest::Manifest;
 use crate::models;
 use crate::place::Place;

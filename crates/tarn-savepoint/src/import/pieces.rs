@@ -1,14 +1,13 @@
 //! Which files an import reads, in pieces that can be read at the same time.
 
+use crate::calendar::Calendar;
 use crate::listing::{FoundFile, find_files};
 use crate::manifest::{Manifest, SavedFile};
+use crate::parquet_file::{Batches, batches, metadata_of};
 use crate::place::Place;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
-};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::basic::LogicalType;
-use parquet::file::reader::ChunkReader;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -17,11 +16,6 @@ use std::sync::Arc;
 use tarn::stored::{Contents, Description, Table};
 use tarn_columns::{Hints, Layout};
 use tarn_plan::savepoint::Import;
-
-/// About how much of a file is decoded at a time.
-const BATCH_BYTES: i64 = 512 << 10;
-/// A dictionary may make rows far larger than they are in the file.
-const BATCH_ROWS_MAX: i64 = 4096;
 
 /// A file's name may end in its codec's.
 const CODECS: [&str; 7] = ["gzip", "gz", "snappy", "zstd", "zst", "lz4", "brotli"];
@@ -180,13 +174,15 @@ fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf, p
     })))
 }
 
-/// Without the writer's own notes on Arrow types, each of Parquet's types is read in one way only.
-pub fn metadata_of(file: &impl ChunkReader) -> Result<ArrowReaderMetadata> {
-    Ok(ArrowReaderMetadata::load(file, ArrowReaderOptions::new().with_skip_arrow_metadata(true))?)
-}
-
 impl Piece {
-    pub fn open(&self) -> Result<ParquetRecordBatchReader> {
+    pub fn calendar(&self) -> Calendar {
+        match &self.source {
+            Source::Own(_, metadata, _) => Calendar::of(metadata.metadata().file_metadata()),
+            Source::Saved(..) => Calendar::default(),
+        }
+    }
+
+    pub fn open(&self) -> Result<Batches> {
         let opened = match &self.source {
             Source::Own(path, metadata, group) => {
                 File::open(path).map_err(Into::into).and_then(|file| batches(file, metadata.clone(), vec![*group]))
@@ -199,17 +195,4 @@ impl Piece {
         };
         opened.with_context(|| format!("cannot read {}", self.file))
     }
-}
-
-/// Reads these row groups of a Parquet file, in batches of a bounded size.
-pub fn batches(
-    file: impl ChunkReader + 'static,
-    metadata: ArrowReaderMetadata,
-    groups: Vec<usize>,
-) -> Result<ParquetRecordBatchReader> {
-    let sizes = groups.iter().map(|group| metadata.metadata().row_group(*group));
-    let row_bytes = sizes.map(|group| group.total_byte_size() / group.num_rows().max(1)).fold(1, i64::max);
-    let rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX) as usize;
-    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-    Ok(builder.with_row_groups(groups).with_batch_size(rows).build()?)
 }

@@ -1,6 +1,6 @@
 //! Conversions between types. A number that loses digits is rounded, and one that does not fit is an error.
 
-use super::{Typed, doubles};
+use super::{Typed, doubles, texts};
 use crate::refusal::{Result, refuse};
 use crate::types::{BIGINT, Type};
 use datafusion_common::ScalarValue;
@@ -52,8 +52,9 @@ impl Typed {
             (Type::Integer { .. } | Type::Decimal { .. } | Type::Double, Type::Decimal { .. }) => {
                 (convert(expr, to), true)
             }
-            (Type::Text, Type::Decimal { .. } | Type::Boolean | Type::Timestamp | Type::Date) => {
-                (convert(expr, to), true)
+            (Type::Text, Type::Decimal { .. }) => (convert(expr, to), true),
+            (Type::Text, Type::Boolean | Type::Timestamp | Type::Date) => {
+                (convert(texts::spelling(expr, to, is_lenient), to), true)
             }
             (Type::Text, Type::Double) if is_lenient => (doubles::finite_or_null(convert(expr, to)), false),
             (Type::Text, Type::Double) => (doubles::finite(convert(expr, to)), true),

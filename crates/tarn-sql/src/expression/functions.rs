@@ -1,6 +1,6 @@
 //! The scalar functions. One belongs here only once python/tests/sql_oracle generates it.
 
-use super::{Typed, binary, case, doubles, patterns, program, unify};
+use super::{Typed, binary, case, doubles, patterns, texts, times, unify};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
 use crate::syntax::AS_OF;
@@ -86,9 +86,9 @@ pub const ALL: &[Function] = &[
     function(&["length", "char_length"], Fixed(&[Text], 1, BIGINT, |it| integer(unicode::character_length().call(it)))),
     function(&["lower"], Fixed(&[Text], 1, Text, |it| string::lower().call(it))),
     function(&["upper"], Fixed(&[Text], 1, Text, |it| string::upper().call(it))),
-    function(&["trim"], Fixed(&[Text, Text], 1, Text, |it| string::btrim().call(it))),
-    function(&["ltrim"], Fixed(&[Text, Text], 1, Text, |it| string::ltrim().call(it))),
-    function(&["rtrim"], Fixed(&[Text, Text], 1, Text, |it| string::rtrim().call(it))),
+    function(&["trim"], Fixed(&[Text, Text], 1, Text, |it| string::btrim().call(texts::or_spaces(it)))),
+    function(&["ltrim"], Fixed(&[Text, Text], 1, Text, |it| string::ltrim().call(texts::or_spaces(it)))),
+    function(&["rtrim"], Fixed(&[Text, Text], 1, Text, |it| string::rtrim().call(texts::or_spaces(it)))),
     function(&["left"], Fixed(&[Text, BIGINT], 2, Text, |it| unicode::left().call(it))),
     function(&["right"], Fixed(&[Text, BIGINT], 2, Text, |it| unicode::right().call(it))),
     function(&["substring", "substr"], Fixed(&[Text, BIGINT, BIGINT], 2, Text, substring)),
@@ -300,17 +300,16 @@ fn split_part(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
 }
 
 /// The pattern of a regular expression, if it is a valid one.
-fn pattern_of<'a>(name: &str, argument: &'a Typed) -> Result<&'a str> {
+fn pattern_of(name: &str, argument: &Typed) -> Result<String> {
     let Some(pattern) = argument.as_text() else { refuse!("{name} takes a constant pattern") };
-    program::evaluate_constant(&regex::regexp_like().call(vec![lit(""), lit(pattern)]))?;
-    Ok(pattern)
+    patterns::translated(pattern)
 }
 
 fn regexp_matches(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
     let [subject, pattern] = exactly(name, arguments)?;
-    pattern_of(name, &pattern)?;
-    let arguments = [subject.expect(Text, name)?, pattern];
-    made(name, &arguments, Boolean, regex::regexp_like().call(exprs(&arguments)))
+    let (translated, subject) = (pattern_of(name, &pattern)?, subject.expect(Text, name)?);
+    let expr = regex::regexp_like().call(vec![subject.expr.clone(), lit(translated)]);
+    made(name, &[subject, pattern], Boolean, expr)
 }
 
 fn regexp_extract(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
@@ -320,7 +319,7 @@ fn regexp_extract(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     let [subject, pattern, group] = exactly(name, arguments)?;
     let Some(number @ 0..=9) = group.as_integer() else { refuse!("{name} takes a constant group, from 0 to 9") };
     let subject = subject.expect(Text, name)?;
-    let expr = patterns::extracted(subject.expr.clone(), pattern_of(name, &pattern)?, number as usize)?;
+    let expr = patterns::extracted(subject.expr.clone(), &pattern_of(name, &pattern)?, number as usize)?;
     made(name, &[subject, pattern, group], Text, expr)
 }
 
@@ -356,7 +355,8 @@ fn date_trunc(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
     let unit =
         unit_of(name, &unit, &["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"])?;
     let arguments = [text(unit), time.expect(Timestamp, name)?];
-    made(name, &arguments, Timestamp, datetime::date_trunc().call(exprs(&arguments)))
+    let by_calendar = times::truncated_by_calendar(arguments[1].expr.clone(), unit);
+    made(name, &arguments, Timestamp, by_calendar.unwrap_or_else(|| datetime::date_trunc().call(exprs(&arguments))))
 }
 
 /// What each expression means that cuts `time` down to a period of a fixed length, with that length.

@@ -8,13 +8,15 @@ mod doubles;
 pub mod functions;
 mod patterns;
 pub mod program;
+mod texts;
+mod times;
 
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::Slot;
 use crate::types::{BIGINT, DIGITS_MAX, Type};
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use arrow::datatypes::IntervalMonthDayNano;
+use arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
 use datafusion_common::{Column, DFSchema, ScalarValue};
 use datafusion_expr::expr::{Between, BinaryExpr, Case, Cast, InList, Like, ScalarFunction, TryCast};
 use datafusion_expr::{Expr, Operator, binary_expr, cast, lit};
@@ -195,15 +197,12 @@ impl<'a> Scope<'a> {
             Expr::Like(Like { negated, expr, pattern, case_insensitive, .. }) => {
                 let operands =
                     [self.visit(expr)?.expect(Type::Text, "LIKE")?, self.visit(pattern)?.expect(Type::Text, "LIKE")?];
+                let [subject, pattern] =
+                    operands.clone().map(|it| if *case_insensitive { texts::lowered(it.expr) } else { it.expr });
                 // To Arrow a backslash is an escape, and to SQL it is not.
-                let pattern = datafusion_functions::string::replace().call(vec![
-                    operands[1].expr.clone(),
-                    lit("\\"),
-                    lit("\\\\"),
-                ]);
+                let pattern = datafusion_functions::string::replace().call(vec![pattern, lit("\\"), lit("\\\\")]);
                 let pattern = Typed::made("", &[], Type::Text, pattern, false)?.expr;
-                let like =
-                    Like::new(*negated, operands[0].expr.clone().into(), pattern.into(), None, *case_insensitive);
+                let like = Like::new(*negated, subject.into(), pattern.into(), None, false);
                 Typed::made(
                     &format!("like {negated} {case_insensitive}"),
                     &operands,
@@ -225,7 +224,13 @@ impl<'a> Scope<'a> {
             }
             Expr::Cast(Cast { expr: operand, field }) | Expr::TryCast(TryCast { expr: operand, field }) => {
                 let Some(kind) = Type::of(field.data_type()) else { refuse!("this type is not supported") };
-                self.visit(operand)?.cast(kind, matches!(expr, Expr::TryCast(_)))
+                let cast = self.visit(operand)?.cast(kind, matches!(expr, Expr::TryCast(_)))?;
+                if !matches!(field.data_type(), DataType::Timestamp(TimeUnit::Millisecond, _)) {
+                    return Ok(cast);
+                }
+                // The rounding is no part of its meaning, which stored state goes by.
+                let rounded = Typed::made("", &[], kind, times::rounded_to_milliseconds(cast.expr.clone()), false)?;
+                Ok(Typed { expr: rounded.expr, ..cast })
             }
             Expr::ScalarFunction(ScalarFunction { func, args }) => match (func.name(), &args[..]) {
                 ("now" | "current_timestamp", []) => Ok(Typed::column(NOW, Type::Timestamp)),

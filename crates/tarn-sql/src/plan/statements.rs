@@ -283,6 +283,7 @@ fn source_in(job: &Job, table: &Table, format: impl Decode<Row>) -> Stream<Row> 
 }
 
 fn write<K: 'static>(builder: &Builder, stream: Stream<Row, K>, table: &Table, slots: &[Slot]) {
+    stream.note_decimals(table.postgres_table.as_ref().unwrap_or(&table.stream), table.decimals());
     if let Some(schema) = &table.avro {
         return stream.sink(&table.stream, avro::Writer::new(schema, table, slots));
     }

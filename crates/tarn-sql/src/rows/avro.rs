@@ -5,9 +5,9 @@ use super::{Row, Slot, Value, double_of, json};
 use crate::refusal::{Refusal, Result, refuse};
 use crate::syntax::table::{Column, Table};
 use crate::types::{DIGITS_MAX, Type};
-use serde_json::Value as Json;
 use std::sync::Arc;
 use tarn::Error;
+use tarn::backfill::meant_by;
 use tarn::format::{
     self, Avro, AvroBuilder, AvroScalar, AvroShape, AvroValue, Decode, Draft, Encode, Message, SchemaRegistry, Schemas,
 };
@@ -15,8 +15,17 @@ use tarn::format::{
 #[derive(Clone)]
 pub struct Schema {
     avro: Avro,
-    /// For each column, its field's name, and whether that is a time without a zone.
-    fields: Vec<(String, bool)>,
+    /// One for each column.
+    fields: Vec<Field>,
+}
+
+#[derive(Clone)]
+struct Field {
+    name: String,
+    /// Whether it is a time without a zone.
+    is_local: bool,
+    /// What it counts, if it is a plain number that stands for a time.
+    unit_us: Option<i64>,
 }
 
 /// A record goes by way of JSON, so that both formats have the same checks.
@@ -36,46 +45,36 @@ pub struct Writer {
 }
 
 impl Schema {
-    pub fn new(text: &str, columns: &[Column]) -> Result<Schema> {
+    pub fn new(text: &str, table: &Table) -> Result<Schema> {
         let avro = SchemaRegistry::from_env().and_then(|registry| Avro::new(&registry, text)).map_err(Refusal::new)?;
-        let record: Json = serde_json::from_str(text).map_err(Refusal::new)?;
+        let types = avro.field_types();
         let field_of = |Column { slot, .. }: &Column| {
-            let mut fields = record["fields"]
-                .as_array()
-                .into_iter()
-                .flatten()
-                .filter_map(|it| Some((it["name"].as_str()?, &it["type"])));
-            let Some((name, written)) = fields.find(|(name, _)| name.eq_ignore_ascii_case(&slot.name)) else {
+            let is_meant = |name: &str| meant_by(name, table.names(), types.iter().map(|it| it.0)) == Some(&slot.name);
+            let Some((name, kind)) = types.iter().find(|it| is_meant(it.0)).map(|(name, kind)| (*name, kind.as_str()))
+            else {
                 refuse!("avro_schema has no field {}", slot.name)
             };
-            let kind = name_of(written);
+            let is_count = kind == "long" && table.unit_us.is_some();
             let fits = match slot.kind {
                 Type::Boolean => kind == "boolean",
                 Type::Integer { .. } => ["int", "long"].contains(&kind),
                 Type::Decimal { .. } => kind == "decimal",
                 Type::Double => ["float", "double"].contains(&kind),
-                Type::Timestamp => kind.contains("timestamp-"),
+                Type::Timestamp => kind.contains("timestamp-") || is_count,
                 Type::Date => kind == "date",
                 _ => ["string", "enum", "uuid"].contains(&kind),
             };
             if !fits {
-                refuse!("column {} is {}, which does not fit the type {written} in avro_schema", slot.name, slot.kind);
+                refuse!("column {} is {}, which does not fit the type {kind} in avro_schema", slot.name, slot.kind);
             }
-            Ok((name.to_owned(), kind.starts_with("local-")))
+            Ok(Field {
+                name: name.to_owned(),
+                is_local: kind.starts_with("local-"),
+                unit_us: table.unit_us.filter(|_| is_count),
+            })
         };
-        Ok(Schema { avro, fields: columns.iter().map(field_of).collect::<Result<_>>()? })
-    }
-}
-
-/// Of a type that may be in a union with null.
-fn name_of(written: &Json) -> &str {
-    match written {
-        Json::Array(branches) => match Vec::from_iter(branches.iter().filter(|it| **it != "null"))[..] {
-            [only] => name_of(only),
-            _ => "union",
-        },
-        Json::Object(parts) => parts.get("logicalType").or(parts.get("type")).map_or("", name_of),
-        name => name.as_str().unwrap_or_default(),
+        let fields = table.columns.iter().map(field_of).collect::<Result<_>>()?;
+        Ok(Schema { avro, fields })
     }
 }
 
@@ -159,7 +158,7 @@ impl Writer {
 impl Encode<Row> for Writer {
     fn encode(&self, row: &Row, draft: &mut Draft) -> Result<(), Error> {
         let mut fields = Vec::with_capacity(self.columns.len());
-        for ((column, tag), (name, is_local)) in self.columns.iter().zip(&self.schema.fields) {
+        for ((column, tag), Field { name, is_local, unit_us }) in self.columns.iter().zip(&self.schema.fields) {
             let value = match (column.checked(row.get(*tag))?, column.slot.kind) {
                 (None, _) => AvroValue::Null,
                 (Some(Value::Text(text)), _) => AvroValue::TextOrSymbol(str::from_utf8(text)?.to_owned()),
@@ -167,6 +166,9 @@ impl Encode<Row> for Writer {
                 (Some(Value::Word(word)), Type::Boolean) => AvroValue::Boolean(word != 0),
                 (Some(Value::Word(word)), Type::Double) => AvroValue::Real(double_of(word)),
                 (Some(Value::Word(days)), Type::Date) => AvroValue::Date(days),
+                (Some(Value::Word(us)), Type::Timestamp) if let Some(unit_us) = unit_us => {
+                    AvroValue::Integer(us.div_euclid(*unit_us))
+                }
                 (Some(Value::Word(us)), Type::Timestamp) => {
                     AvroValue::Timestamp { ns: i128::from(us) * 1000, is_local: *is_local }
                 }

@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use tarn::Error;
-use tarn::backfill::Wanted;
+use tarn::backfill::{Wanted, fills_nothing, is_spelling_of, meant_by};
 use tarn::format::{self, Decode, Draft, Encode, Message, without_byte_order_mark};
 
 /// How much of a value that does not fit is shown.
@@ -28,24 +28,18 @@ type Found<'a> = SmallVec<[Option<Token<'a>>; 12]>;
 
 impl Reader {
     pub fn new(table: Arc<Table>) -> Reader {
-        let wanted_of = |column: &Column| match column.slot.kind {
-            Type::Boolean => Wanted::Boolean,
-            Type::Integer { .. } => Wanted::Integer,
-            Type::Decimal { .. } => Wanted::Decimal,
-            Type::Double => Wanted::Float,
-            Type::Timestamp if table.unit_us.is_some() => Wanted::CountOrTime,
-            Type::Timestamp => Wanted::Time,
-            Type::Date => Wanted::Date,
-            _ => Wanted::Text,
-        };
-        let fields = table.columns.iter().map(|it| (it.slot.name.to_string(), Wanted::Optional(wanted_of(it).into())));
+        let wanted_of = |kind| Wanted::Optional(Wanted::OrAsWritten(wanted_for(kind, &table).into()).into());
+        let fields = table.columns.iter().map(|it| (it.slot.name.to_string(), wanted_of(it.slot.kind)));
         let names = table.columns.iter().map(|it| format!("{}:", serde_json::Value::from(&*it.slot.name))).collect();
         Reader { wanted: Wanted::Fields(fields.collect()), names, table }
     }
 
     pub fn read(&self, json: &[u8]) -> Result<Row, Error> {
         let (json, mut found) = (str::from_utf8(json)?, Found::from_elem(None, self.names.len()));
-        self.find(json, &mut found).ok_or_else(|| flaw_in(json))?;
+        let has_others = self.find(json, &mut found).ok_or_else(|| flaw_in(json))?;
+        if has_others && found.iter().any(Option::is_none) {
+            self.find_spellings(json, &mut found)?;
+        }
         let time_column = self.table.watermark.as_ref().map(|it| it.column);
         Row::build(|fields| {
             let mut time_us = 0;
@@ -62,9 +56,10 @@ impl Reader {
                         put(slot.tag, Value::Text(token.text()?.as_bytes()), fields);
                         continue;
                     }
-                    (_, kind) => {
-                        parse(&token.text()?, kind, self.table.unit_us).ok_or_else(|| misfit(slot, token.json))?
-                    }
+                    (_, kind) => match parse(&token.text()?, kind, self.table.unit_us) {
+                        Some(value) => value,
+                        None => self.converted(slot, token.json)?,
+                    },
                 };
                 if let (true, Value::Word(us)) = (time_column == Some(index), value) {
                     time_us = us.try_into().map_err(|_| format!("the event time in {} is before 1970", slot.name))?;
@@ -75,28 +70,63 @@ impl Reader {
         })
     }
 
-    /// Of several fields for one column, the last whose name has the same case wins, or else the first.
+    /// Finds the fields that have a column's very name, and gives whether there are others.
     #[inline]
-    fn find<'a>(&self, json: &'a str, found: &mut [Option<Token<'a>>]) -> Option<()> {
+    fn find<'a>(&self, json: &'a str, found: &mut [Option<Token<'a>>]) -> Option<bool> {
         // Fields mostly come in the table's order.
-        let mut expected = 0;
+        let (mut expected, mut has_others) = (0, false);
         Scanner::object(json, |scanner| {
             let column = match self.names.get(expected).is_some_and(|name| scanner.takes(name)) {
-                true => Some((expected, true)),
-                false => {
-                    let name = scanner.name()?;
-                    self.table.position(&name).map(|index| (index, *self.table.columns[index].slot.name == *name))
-                }
+                true => Some(expected),
+                false => scanner.name().map(|name| self.table.names().position(|it| it == name))?,
             };
             let token = scanner.value()?;
-            if let Some((index, is_exact)) = column {
-                if is_exact || found[index].is_none() {
-                    found[index] = Some(token);
-                }
-                expected = index + 1;
+            match column {
+                Some(index) => (found[index], expected) = (Some(token), index + 1),
+                None => has_others = true,
             }
             Some(())
-        })
+        })?;
+        Some(has_others)
+    }
+
+    /// Fills the other columns from fields that spell their names in another way.
+    #[inline(never)]
+    fn find_spellings<'a>(&self, json: &'a str, found: &mut [Option<Token<'a>>]) -> Result<(), String> {
+        let mut fields = SmallVec::<[_; 16]>::new();
+        Scanner::object(json, |scanner| scanner.name().zip(scanner.value()).map(|field| fields.push(field)));
+        let given = fields.iter().map(|(name, _)| &**name);
+        for (column, place) in self.table.names().zip(&mut *found).filter(|(_, place)| place.is_none()) {
+            let is_meant = |name: &str| {
+                is_spelling_of(name, column) && meant_by(name, self.table.names(), given.clone()) == Some(column)
+            };
+            *place = fields.iter().rfind(|(name, _)| is_meant(name)).map(|(_, token)| *token);
+        }
+        match found.iter().any(Option::is_some) {
+            true => Ok(()),
+            false => Err(fills_nothing(&Vec::from_iter(self.table.names()), &Vec::from_iter(given))),
+        }
+    }
+
+    /// Reads a value in any of the rarer forms that a backfill takes, such as 1 for true.
+    #[cold]
+    fn converted(&self, slot: &Slot, json: &str) -> Result<Value<'static>, String> {
+        let converted = format::Row::converted(&slot.name, json, &wanted_for(slot.kind, &self.table));
+        let text = converted.as_deref().and_then(|it| str::from_utf8(it).ok());
+        text.and_then(|it| parse(it.trim_matches('"'), slot.kind, self.table.unit_us)).ok_or_else(|| misfit(slot, json))
+    }
+}
+
+fn wanted_for(kind: Type, table: &Table) -> Wanted {
+    match kind {
+        Type::Boolean => Wanted::Boolean,
+        Type::Integer { .. } => Wanted::Integer,
+        Type::Decimal { .. } => Wanted::Decimal,
+        Type::Double => Wanted::Float,
+        Type::Timestamp if table.unit_us.is_some() => Wanted::CountOrTime,
+        Type::Timestamp => Wanted::Time,
+        Type::Date => Wanted::Date,
+        _ => Wanted::Text,
     }
 }
 
@@ -113,7 +143,7 @@ fn flaw_in(json: &str) -> Error {
 #[cold]
 fn misfit(slot: &Slot, json: &str) -> String {
     let advice = match slot.kind {
-        Type::Timestamp if json.parse::<i64>().is_ok() => "; say what it counts, as in WITH (timestamp_unit = 'ms')",
+        Type::Timestamp if json.parse::<f64>().is_ok() => "; say what it counts, as in WITH (timestamp_unit = 'ms')",
         _ => "",
     };
     let shown = String::from_iter(json.chars().take(EXCERPT_CHARS));
@@ -126,7 +156,8 @@ impl Decode<Row> for Reader {
     }
 
     fn decode_row(&self, row: format::Row<'_>) -> Result<Row, Error> {
-        self.read(&row.to_json(&self.wanted)?)
+        let json = row.to_json(&self.wanted)?;
+        row.check_fills(&self.wanted).and_then(|()| self.read(&json))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::scan::first_special;
 use super::{Row, Slot, Value, double_of};
-use crate::types::Type;
+use crate::types::{DIGITS_MAX, Type};
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::Decimal128Type;
 use jiff::SignedDuration;
@@ -32,22 +32,34 @@ pub fn parse(text: &str, kind: Type, unit_us: Option<i64>) -> Option<Value<'stat
         }
         Type::Double => Value::double(text.parse().ok().filter(|number: &f64| number.is_finite())?),
         Type::Timestamp if let Some(us) = usual_time(text.as_bytes()) => Value::Word(us),
-        Type::Timestamp => Value::Word(match unit_us.and_then(|unit_us| Some((text.parse::<i64>().ok()?, unit_us))) {
-            Some((count, unit_us)) => count.checked_mul(unit_us).filter(|us| time_at(*us).is_ok())?,
-            None => {
-                let pieces = pieces_of(text)?;
-                let time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
-                let offset_s = pieces.to_numeric_offset().map_or(0, Offset::seconds);
-                let time = time.checked_sub(SignedDuration::from_secs(offset_s.into())).ok()?;
-                time.duration_since(EPOCH.into()).as_micros() as i64
-            }
-        }),
+        Type::Timestamp if let Some(us) = unit_us.and_then(|unit_us| counted_time(text, unit_us)) => Value::Word(us),
+        Type::Timestamp => {
+            let pieces = pieces_of(text)?;
+            let time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+            let offset_s = pieces.to_numeric_offset().map_or(0, Offset::seconds);
+            let time = time.checked_sub(SignedDuration::from_secs(offset_s.into())).ok()?;
+            Value::Word(time.duration_since(EPOCH.into()).as_nanos().div_euclid(1000) as i64)
+        }
         Type::Date => {
             let day = pieces_of(text).filter(|it| it.time().is_none())?.date();
             Value::Word(day.duration_since(EPOCH).as_secs() / DAY_S)
         }
         Type::Null | Type::Text | Type::Interval => return None,
     })
+}
+
+/// Reads a count of `unit_us`, which may have a fraction, as Python's `time.time()` has.
+#[inline]
+fn counted_time(text: &str, unit_us: i64) -> Option<i64> {
+    const SCALE: u8 = 18;
+    let us = match text.parse::<i64>() {
+        Ok(count) => count.checked_mul(unit_us)?,
+        Err(_) => {
+            let count = parse_decimal::<Decimal128Type>(text, DIGITS_MAX, SCALE as i8).ok()?;
+            count.checked_mul(unit_us.into())?.div_euclid(10i128.pow(SCALE.into())).try_into().ok()?
+        }
+    };
+    time_at(us).is_ok().then_some(us)
 }
 
 /// Reads only such as `2030-01-31T12:00:00.5Z`, perhaps with a space, no fraction or no `Z`.

@@ -2,6 +2,7 @@
 
 pub mod table;
 mod vetting;
+mod words;
 
 pub use vetting::{UNNAMED, WINDOWINGS};
 
@@ -13,7 +14,7 @@ use datafusion_sql::sqlparser::ast::{Ident, Query};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::parser::{IsOptional, Parser};
-use datafusion_sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
+use datafusion_sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Whitespace};
 use std::sync::Arc;
 use table::Table;
 
@@ -37,9 +38,7 @@ pub struct Script {
 
 impl Script {
     pub fn parse(text: &str) -> Result<Script> {
-        let mut tokens = Tokenizer::new(&GenericDialect, text)
-            .tokenize_with_location()
-            .map_err(|error| Refusal::new(error.message).at(error.location))?;
+        let mut tokens = words::tokens_of(text)?;
         let hides_a_line = |it: &&TokenWithSpan| matches!(&it.token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) if comment.trim_end().contains('\r'));
         if let Some(comment) = tokens.iter().find(hides_a_line) {
             let reason =
@@ -59,8 +58,8 @@ impl Script {
             }
             let mut parser =
                 Parser::new(&GenericDialect).with_tokens_with_locations(prepared(&with_versions_in_on(tokens)));
-            let statement =
-                parse_statement(&mut parser).map_err(|refusal| refusal.at(parser.peek_token().span.start).at(end))?;
+            let statement = parse_statement(&mut parser, tokens)
+                .map_err(|refusal| refusal.at(parser.peek_token().span.start).at(end))?;
             let rest = parser.peek_token();
             if rest.token != Token::EOF {
                 return Err(Refusal::new(format!("{rest} is not supported here; is a comma or a semicolon missing?"))
@@ -72,10 +71,11 @@ impl Script {
     }
 }
 
-fn parse_statement(parser: &mut Parser<'_>) -> Result<Statement> {
+fn parse_statement(parser: &mut Parser<'_>, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let start = parser.peek_token().span.start;
     let query = |parser: &mut Parser<'_>| -> Result<_> {
         let mut query = parser.parse_query()?;
+        words::check_aliases(&query, tokens)?;
         vetting::vet(&mut query).map_err(|refusal| refusal.at(start))?;
         Ok(query)
     };
@@ -162,6 +162,7 @@ fn prepared(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         }
         prepared.push(token);
     }
+    words::free_names(&mut prepared);
     prepared
 }
 

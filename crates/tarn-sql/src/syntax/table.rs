@@ -11,6 +11,7 @@ use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion_sql::sqlparser::tokenizer::Token;
 use std::time::Duration;
+use tarn::backfill::wire::DecimalField;
 use tarn::{StartingOffsets, Watermarks};
 
 const OPTIONS: &str = "stream, format, avro_schema, debezium_columns, skip_messages, timestamp_unit, idle_after, \
@@ -111,13 +112,15 @@ impl Table {
         }
         if parser.parse_keyword(Keyword::WITH) {
             parser.expect_token(&Token::LParen)?;
-            let options = parser.parse_comma_separated(|parser| {
+            let mut options = parser.parse_comma_separated(|parser| {
                 let option = parser.parse_identifier()?;
                 parser.expect_token(&Token::Eq)?;
                 Ok((option, parser.parse_literal_string()?))
             })?;
             parser.expect_token(&Token::RParen)?;
             let has_schema = options.iter().any(|(option, _)| option.value.eq_ignore_ascii_case("avro_schema"));
+            // A schema is checked against the other options.
+            options.sort_by_key(|(option, _)| option.value.eq_ignore_ascii_case("avro_schema"));
             for (option, value) in options {
                 match (&*option.value.to_ascii_lowercase(), &*value) {
                     ("format", "avro") if has_schema => continue,
@@ -155,6 +158,18 @@ impl Table {
     pub fn watermarks(&self) -> Option<Watermarks> {
         let lagging = Watermarks::lagging(self.watermark.as_ref()?.lag);
         Some(self.idle_after.into_iter().fold(lagging, Watermarks::idle_after))
+    }
+
+    pub fn decimals(&self) -> Vec<DecimalField> {
+        let decimal = |Column { slot, .. }: &Column| match slot.kind {
+            Type::Decimal { digits, scale } => Some(DecimalField { name: slot.name.to_string(), digits, scale }),
+            _ => None,
+        };
+        self.columns.iter().filter_map(decimal).collect()
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> + Clone {
+        self.columns.iter().map(|it| &*it.slot.name)
     }
 
     pub fn position(&self, column: &str) -> Option<usize> {
@@ -224,7 +239,7 @@ impl Table {
                     "the format '{value}' is not supported; give 'json', 'debezium-json' or 'debezium-avro', or an avro_schema"
                 )
             }
-            ("avro_schema", _) => self.avro = Some(avro::Schema::new(&value, &self.columns)?),
+            ("avro_schema", _) => self.avro = Some(avro::Schema::new(&value, self)?),
             ("timestamp_unit", "s") => self.unit_us = Some(1_000_000),
             ("timestamp_unit", "ms") => self.unit_us = Some(1000),
             ("timestamp_unit", "us") => self.unit_us = Some(1),

@@ -273,7 +273,9 @@ fn vet_expr(expr: &mut Expr) -> Result<()> {
     use BinaryOperator as Op;
     const WHOLE: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
     match expr {
-        Expr::Identifier(name) if name.value.starts_with('@') => refuse!("the variable {name} is not supported"),
+        Expr::Identifier(name) if name.value.starts_with('@') && name.quote_style.is_none() => {
+            refuse!("the variable {name} is not supported")
+        }
         Expr::CompoundIdentifier(names) if names.len() > 2 => refuse!("a field of a column is not supported"),
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) | Expr::Case { .. } => {}
         Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => {}

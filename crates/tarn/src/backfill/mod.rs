@@ -13,7 +13,7 @@ mod task;
 pub mod wire;
 mod worker;
 
-pub use crate::format::row::{Cell, Field, NULL_MARKERS, Wanted, is_spelling_of};
+pub use crate::format::row::{Cell, Field, NULL_MARKERS, Wanted, fills_nothing, is_spelling_of, meant_by};
 pub(crate) use formats::{SinkFormat, SourceFormat};
 pub(crate) use worker::serve;
 
@@ -59,6 +59,8 @@ pub(crate) struct Notes {
     pub tables: BTreeSet<String>,
     /// For each source that leads to a stage which finds a time in its records, that stage.
     pub time_readers: BTreeMap<String, String>,
+    /// Not by stage, but by stream or table.
+    pub decimals: BTreeMap<String, Vec<wire::DecimalField>>,
 }
 
 impl Notes {
@@ -75,6 +77,13 @@ impl Notes {
 }
 
 impl<T: Data, K: 'static> Stream<T, K> {
+    /// For a language that declares its outputs' types: notes the decimals of a stream or a table. In JSON they look like
+    /// floats.
+    #[doc(hidden)]
+    pub fn note_decimals(&self, output: &str, fields: Vec<wire::DecimalField>) {
+        self.graph.borrow_mut().backfill.decimals.insert(output.to_owned(), fields);
+    }
+
     /// Notes that `stage` finds a time in these records, so that a backfill must not take them in the order of their files.
     pub(crate) fn note_time_reader(&self, stage: &str) {
         let (sources, graph) = (self.sources(), &mut *self.graph.borrow_mut());

@@ -26,6 +26,16 @@ pub struct Profile {
     pub lookups: Vec<String>,
     /// The stream for them.
     pub dead_letters: Option<String>,
+    /// By stream or table.
+    pub decimals: BTreeMap<String, Vec<DecimalField>>,
+}
+
+/// A field of an output that is declared as a decimal.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DecimalField {
+    pub name: String,
+    pub digits: u8,
+    pub scale: u8,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

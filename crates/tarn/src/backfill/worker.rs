@@ -100,6 +100,7 @@ fn profile(graph: &Graph) -> Profile {
         sources: graph.sources().filter_map(describe).collect(),
         lookups: graph.backfill.lookups.keys().cloned().collect(),
         dead_letters: graph.dead_letters.clone(),
+        decimals: graph.backfill.decimals.clone(),
     }
 }
 

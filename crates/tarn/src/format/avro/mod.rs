@@ -23,7 +23,8 @@ use super::schemas::{Decoders, SchemaId, Schemas};
 use super::{Decode, Draft, Encode, Json, Message, Row};
 use crate::Error;
 use crate::encoding::fingerprint::{self, Tolerance};
-use crate::encoding::{in_format, write_stand_in};
+use crate::encoding::{in_format, take_number, write_stand_in};
+use apache_avro::Schema;
 use apache_avro::error::Details;
 use apache_avro::reader::datum::GenericDatumReader;
 use apache_avro::types::Value;
@@ -129,7 +130,20 @@ impl Avro {
     pub fn datum_of(&self, record: &AvroValue) -> Result<Vec<u8>, Error> {
         let mut datum = Vec::new();
         writer::write(record, self.own.root(), &mut datum)?;
+        self.own.drop_length(&mut datum, 0);
         Ok(datum)
+    }
+
+    /// For such a language: the name of each of the record's fields, and that of its type, which may be in a union with
+    /// null. A logical type that Avro does not know counts as the type under it.
+    #[doc(hidden)]
+    pub fn field_types(&self) -> Vec<(&str, String)> {
+        let root = self.own.root();
+        let Schema::Record(record) = root.schema else { return Vec::new() };
+        let type_of = |own: Place<'_>| {
+            place::spelling(place::only(own.branches().filter(|it| !it.is_null())).unwrap_or(own).schema.into())
+        };
+        record.fields.iter().map(|field| (field.name.as_str(), type_of(root.at(&field.schema)))).collect()
     }
 
     /// For such a language: the names of the schema's records, without namespaces, if any union has several records.
@@ -210,6 +224,15 @@ impl OwnSchema {
         self.reader.borrow_owner().root()
     }
 
+    /// Makes a message's body of the datum at `start`.
+    fn drop_length(&self, datum: &mut Vec<u8>, start: usize) {
+        if self.reader.is_bare() {
+            let mut rest = &datum[start..];
+            take_number(&mut rest).expect("bytes begin with their length");
+            datum.drain(start..datum.len() - rest.len());
+        }
+    }
+
     fn write<T: Serialize + DeserializeOwned>(&self, record: &T, datum: &mut Vec<u8>) -> Result<(), Error> {
         if write_stand_in(fingerprint::of(record, Tolerance::Sent), datum) {
             return Ok(());
@@ -219,7 +242,7 @@ impl OwnSchema {
             let assumed = serializer::write(record, self.root(), datum)?;
             skipped::confirm::<T>(&assumed, &datum[start..], &self.reader)
         };
-        with_room(self.calls, write).map_err(|misfit| {
+        with_room(self.calls, write).map(|()| self.drop_length(datum, start)).map_err(|misfit| {
             let (cause, remedy) = misfit.split_at(misfit.rfind("; ").unwrap_or(misfit.len()));
             format!("the job's type does not fit its Avro schema ({cause}){remedy}").into()
         })
@@ -231,7 +254,15 @@ impl Reader {
         Reader::try_new(linked, |it| GenericDatumReader::builder(&it.schema).build()).map_err(|it| it.to_string())
     }
 
+    /// Whether the whole schema is `bytes`, which Confluent's serializers write with no length.
+    fn is_bare(&self) -> bool {
+        matches!(self.borrow_owner().schema, Schema::Bytes)
+    }
+
     fn read(&self, id: WriterId, mut datum: &[u8]) -> Result<Value, Error> {
+        if self.is_bare() {
+            return Ok(Value::Bytes(datum.to_vec()));
+        }
         let value = self.borrow_dependent().read_value(&mut datum).map_err(|error| match error.details() {
             Details::DecodeRecursionLimit { .. } => format!("{} (its schema id is {id})", too_deep()).into(),
             _ => explain("it is no Avro datum", id, error),

@@ -181,3 +181,24 @@ fn any_bytes_are_read_or_refused() {
         is_read(None) | is_read(Some(input))
     });
 }
+
+mod known_issues {
+    use super::*;
+
+    #[derive(prost::Message, serde::Deserialize)]
+    struct Payment {
+        #[prost(int32, tag = "1")]
+        cents: i32,
+    }
+
+    /// clients-604
+    #[test]
+    #[should_panic(expected = "it has been cut to 5")]
+    fn a_number_that_its_writer_has_widened_is_not_cut_to_32_bits() {
+        // After the id and the index comes field 1, with 2 ** 32 + 5.
+        let message = Message::new(None, b"\0\0\0\0\x01\0\x08\x85\x80\x80\x80\x10");
+        if let Ok(Payment { cents }) = Protobuf::one_type().decode(message) {
+            panic!("it has been cut to {cents}");
+        }
+    }
+}

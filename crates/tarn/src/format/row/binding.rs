@@ -127,7 +127,7 @@ impl Row<'_> {
     }
 }
 
-fn listed(names: &[&str]) -> String {
+pub(super) fn listed(names: &[&str]) -> String {
     let shown = Vec::from_iter(names.iter().take(NAMES_SHOWN_MAX).map(|name| Cell::Text((*name).into()).to_string()));
     shown.join(", ") + if names.len() > NAMES_SHOWN_MAX { " and more" } else { "" }
 }

@@ -49,6 +49,8 @@ pub enum Cell<'a> {
     Duration(i128),
     /// From a column that is declared as JSON. It is text, but for a type that takes anything.
     Json(#[serde(borrow)] Cow<'a, str>),
+    /// An object or a list in a line of JSON, with its text. A [`Row`](super::Row) shows the cell that is within.
+    Written(&'a str, #[serde(borrow)] Box<Cell<'a>>),
 }
 
 /// A name and a value.
@@ -57,10 +59,14 @@ pub enum Cell<'a> {
 pub struct Field<'a>(#[serde(borrow)] pub Cow<'a, str>, #[serde(borrow)] pub Cell<'a>);
 
 #[derive(Deserialize)]
-struct JsonText<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct JsonText<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
-/// Reads a JSON object that is nested this deep.
-struct JsonFields(usize);
+/// Reads a JSON object.
+struct JsonFields {
+    depth: usize,
+    /// Whether its objects and lists are to be [`Cell::Written`].
+    keeps_text: bool,
+}
 
 impl<'a> Cell<'a> {
     pub fn of_json(json: &'a str) -> serde_json::Result<Cell<'a>> {
@@ -68,15 +74,16 @@ impl<'a> Cell<'a> {
         Cell::of_json_value(json, 0)
     }
 
+    /// The same for a line of a file, whose nested values keep their text. A message would give that to a column of text.
+    pub fn of_line(json: &'a str) -> serde_json::Result<Cell<'a>> {
+        if json.starts_with('{') { JsonFields { depth: 0, keeps_text: true }.read(json) } else { Cell::of_json(json) }
+    }
+
     /// Unless `json` is an object, its syntax has been checked.
     fn of_json_value(json: &'a str, depth: usize) -> serde_json::Result<Cell<'a>> {
         Ok(match json.as_bytes()[0] {
             _ if depth > DEPTH_MAX => return Err(serde::de::Error::custom("it is nested too deeply")),
-            b'{' => {
-                let mut parser = serde_json::Deserializer::from_str(json);
-                let fields = parser.deserialize_map(JsonFields(depth))?;
-                parser.end().map(|()| Cell::Fields(fields))?
-            }
+            b'{' => JsonFields { depth, keeps_text: false }.read(json)?,
             b'[' => {
                 let items = serde_json::from_str::<Vec<&RawValue>>(json)?.into_iter();
                 Cell::List(items.map(|item| Cell::of_json_value(item.get(), depth + 1)).collect::<Result<_, _>>()?)
@@ -93,6 +100,14 @@ impl<'a> Cell<'a> {
     }
 }
 
+impl JsonFields {
+    fn read(self, json: &str) -> serde_json::Result<Cell<'_>> {
+        let mut parser = serde_json::Deserializer::from_str(json);
+        let fields = parser.deserialize_map(self)?;
+        parser.end().map(|()| Cell::Fields(fields))
+    }
+}
+
 impl<'a> Visitor<'a> for JsonFields {
     type Value = Vec<Field<'a>>;
 
@@ -103,7 +118,9 @@ impl<'a> Visitor<'a> for JsonFields {
     fn visit_map<A: MapAccess<'a>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
         let mut fields = Vec::with_capacity(8);
         while let Some((JsonText(name), json)) = entries.next_entry::<_, &RawValue>()? {
-            fields.push(Field(name, Cell::of_json_value(json.get(), self.0 + 1).map_err(serde::de::Error::custom)?));
+            let cell = Cell::of_json_value(json.get(), self.depth + 1).map_err(serde::de::Error::custom)?;
+            let keeps_text = self.keeps_text && matches!(cell, Cell::Fields(_) | Cell::List(_));
+            fields.push(Field(name, if keeps_text { Cell::Written(json.get(), cell.into()) } else { cell }));
         }
         Ok(fields)
     }
@@ -129,6 +146,7 @@ impl fmt::Display for Cell<'_> {
             Cell::Duration(_) => write!(f, "a duration"),
             Cell::List(_) => write!(f, "a list"),
             Cell::Fields(_) => write!(f, "an object with several fields"),
+            Cell::Written(_, cell) => cell.fmt(f),
             Cell::Unreadable(kind) => write!(f, "a value of the type {kind}"),
         }
     }

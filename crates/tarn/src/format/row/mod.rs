@@ -7,6 +7,8 @@ mod binding;
 mod cell;
 mod deserializer;
 mod message;
+mod names;
+mod respelling;
 mod scalars;
 #[cfg(test)]
 mod tests;
@@ -14,6 +16,7 @@ mod wanted;
 
 pub use binding::Columns;
 pub use cell::{Cell, Field, NULL_MARKERS};
+pub use names::{fills_nothing, is_spelling_of, meant_by};
 pub use wanted::Wanted;
 
 use crate::Error;
@@ -29,6 +32,8 @@ const OMITTED_MAX: usize = 1024;
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
     pub(crate) cell: &'a Cell<'a>,
+    /// Its JSON, if that has been [kept](Cell::Written).
+    written: Option<&'a str>,
     /// That of its field. A whole row has none.
     name: &'a str,
     conventions: &'a Conventions,
@@ -59,7 +64,7 @@ pub(crate) struct Misfit {
 
 impl<'a> Row<'a> {
     pub(crate) fn new(cell: &'a Cell<'a>, conventions: &'a Conventions) -> Row<'a> {
-        Row { cell, name: "", conventions, omitted: &[], asked: None }
+        Row { cell, written: None, name: "", conventions, omitted: &[], asked: None }
     }
 
     /// The value whose fields are this row's columns, by name. An error names the field.
@@ -135,14 +140,15 @@ impl<'a> Row<'a> {
     where
         'a: 'b,
     {
-        Row { cell, name, conventions: self.conventions, omitted: self.omitted, asked: None }
+        let (cell, written) = if let Cell::Written(json, cell) = cell { (&**cell, Some(*json)) } else { (cell, None) };
+        Row { cell, written, name, conventions: self.conventions, omitted: self.omitted, asked: None }
     }
 
     pub(crate) fn name(self) -> &'a str {
         self.name
     }
 
-    pub(crate) fn fields(self) -> impl Iterator<Item = Row<'a>> {
+    pub(crate) fn fields(self) -> impl Iterator<Item = Row<'a>> + Clone {
         let fields = if let Cell::Fields(fields) = self.cell { &fields[..] } else { &[] };
         let all = fields.iter().map(move |Field(name, cell)| self.at(name, cell));
         all.filter(move |field| !self.omitted.contains(&field.address()))
@@ -154,9 +160,8 @@ impl<'a> Row<'a> {
         self.fields().map(move |field| match names.clone().any(|name| name == field.name) {
             true => field,
             false => {
-                let is_meant =
-                    |name: &&str| is_spelling_of(field.name, name) && self.fields().all(|it| it.name != *name);
-                Row { name: names.clone().find(is_meant).unwrap_or(field.name), ..field }
+                let meant = names::meant_by(field.name, names.clone(), self.fields().map(Row::name));
+                Row { name: meant.unwrap_or(field.name), ..field }
             }
         })
     }
@@ -208,16 +213,6 @@ impl<'a> Row<'a> {
             false => Misfit::new(format!("{} is not {wanted}", self.cell)),
         }
     }
-}
-
-/// Whether two names differ only in case, spaces and punctuation.
-#[doc(hidden)]
-pub fn is_spelling_of(one: &str, other: &str) -> bool {
-    // Capitals have fewer forms: ß and ss are both SS.
-    fn letters(name: &str) -> impl Iterator<Item = char> {
-        name.chars().filter(|it| !it.is_whitespace() && !matches!(it, '_' | '-')).flat_map(char::to_uppercase)
-    }
-    letters(one).eq(letters(other))
 }
 
 impl Misfit {

@@ -1,14 +1,15 @@
 //! Reading one cell as the number, text or time that the job wants.
 
 use super::{Cell, Misfit, Row};
+use jiff::SignedDuration;
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::Pieces;
-use jiff::tz::Offset;
-use jiff::{SignedDuration, Timestamp};
+use jiff::tz::{AmbiguousOffset, Offset};
 use std::borrow::Cow;
 
 /// From here on, a float stands for several whole numbers.
 const EXACT_FLOAT_MAX: f64 = (1u64 << 53) as f64;
+const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
 const DAY_NS: i128 = 86_400_000_000_000;
 /// The endings of a field's name that tell its unit of time, with that unit in nanoseconds.
 const UNITS: [(&[&str], i128); 4] = [
@@ -121,7 +122,7 @@ impl<'a> Row<'a> {
                 .then_some(length_ns / unit_ns)
                 .ok_or_else(|| self.is_not("whole in the field's unit")),
             None if self.time().is_none() => Err(self.is_not("an exact integer or a time like 2030-01-31T12:00:00Z")),
-            None => Ok(self.instant()?.0.as_nanosecond().div_euclid(unit_ns)),
+            None => Ok(self.instant()?.div_euclid(unit_ns)),
         }
     }
 
@@ -140,7 +141,7 @@ impl<'a> Row<'a> {
                 let unit_ns = self.unit_ns().or(by_size).unwrap_or(1);
                 whole.map_or((count * unit_ns as f64) as i128, |count| count.saturating_mul(unit_ns))
             }
-            _ => self.instant()?.0.as_nanosecond(),
+            _ => self.instant()?,
         };
         let time_us = u64::try_from(time_ns / 1000).ok().filter(|time_us| *time_us < crate::api::time::MICROS_MAX);
         time_us.ok_or_else(|| self.is_not("a time since 1970"))
@@ -218,8 +219,7 @@ impl<'a> Row<'a> {
 
     pub(crate) fn time(self) -> Option<(DateTime, Option<Offset>)> {
         // A `Timestamp` ends a day before 9999-12-31, which warehouses write for "no end".
-        let shown =
-            |time_ns| date(1970, 1, 1).at(0, 0, 0, 0).checked_add(SignedDuration::try_from_nanos_i128(time_ns)?).ok();
+        let shown = |time_ns| EPOCH.checked_add(SignedDuration::try_from_nanos_i128(time_ns)?).ok();
         match *self.cell {
             Cell::Instant(time_ns) => shown(time_ns).zip(Some(Some(Offset::UTC))),
             Cell::Zoned(time_ns, offset_s) => shown(time_ns.saturating_add(i128::from(offset_s) * UNITS[0].1))
@@ -235,12 +235,13 @@ impl<'a> Row<'a> {
         }
     }
 
-    pub(crate) fn instant(self) -> Result<(Timestamp, Offset), Misfit> {
+    /// What the clocks showed, and their offset by the file or else by the command line.
+    fn time_with_offset(self) -> Result<(DateTime, Offset), Misfit> {
         match (self.local_time()?, &self.conventions.zone) {
-            ((time, Some(offset)), _) => Ok((offset.to_timestamp(time).map_err(Misfit::new)?, offset)),
-            ((time, None), Some(zone)) => match zone.to_ambiguous_timestamp(time).unambiguous() {
-                Ok(instant) => Ok((instant, zone.to_offset(instant))),
-                Err(_) => Err(Misfit::new(format!(
+            ((time, Some(offset)), _) => Ok((time, offset)),
+            ((time, None), Some(zone)) => match zone.to_ambiguous_timestamp(time).offset() {
+                AmbiguousOffset::Unambiguous { offset } => Ok((time, offset)),
+                _ => Err(Misfit::new(format!(
                     "the clocks of the --time-zone showed {time} twice or never; save the times with their offsets"
                 ))),
             },
@@ -250,15 +251,24 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// In nanoseconds since 1970.
+    pub(crate) fn instant(self) -> Result<i128, Misfit> {
+        let (time, offset) = self.time_with_offset()?;
+        Ok((time.duration_since(EPOCH) - SignedDuration::from_secs(offset.seconds().into())).as_nanos())
+    }
+
     /// As RFC 3339 has it, but with no offset if neither the file nor the command line names one.
     pub(crate) fn time_text(self) -> Result<String, Misfit> {
-        match self.local_time()? {
-            (time, None) if self.conventions.zone.is_none() => Ok(time.to_string()),
-            (time, Some(Offset::UTC)) => Ok(format!("{time}Z")),
-            _ => self.instant().map(|(instant, offset)| match offset {
-                Offset::UTC => instant.to_string(),
-                _ => instant.display_with_offset(offset).to_string(),
-            }),
+        if let ((time, None), None) = (self.local_time()?, &self.conventions.zone) {
+            return Ok(time.to_string());
         }
+        let (time, offset) = self.time_with_offset()?;
+        let (sign, minutes) = (if offset.is_negative() { '-' } else { '+' }, offset.seconds().abs() / 60);
+        // Before standard time, zones had offsets with seconds, which RFC 3339 cannot write.
+        if offset == Offset::UTC || offset.seconds() % 60 != 0 {
+            let in_utc = time.checked_sub(SignedDuration::from_secs(offset.seconds().into()));
+            return Ok(format!("{}Z", in_utc.map_err(Misfit::new)?));
+        }
+        Ok(format!("{time}{sign}{:02}:{:02}", minutes / 60, minutes % 60))
     }
 }

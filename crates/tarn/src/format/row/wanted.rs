@@ -1,6 +1,6 @@
 //! Reading a row as JSON that fits a type of another language.
 
-use super::{Cell, Misfit, Row};
+use super::{Cell, Conventions, Misfit, Row};
 use crate::Error;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ pub enum Wanted {
     Integer,
     /// Microseconds since 1970.
     Micros,
-    /// A whole number as it is, or else a time with a zone or without.
+    /// A number as it is, or else a time with a zone or without.
     CountOrTime,
     Float,
     /// An integer or a float, as it is written.
@@ -33,6 +33,8 @@ pub enum Wanted {
     /// A time with a zone.
     Instant,
     Optional(Box<Wanted>),
+    /// A value from JSON that does not convert stays as it is written, for a reader of messages to judge.
+    OrAsWritten(Box<Wanted>),
     List(Box<Wanted>),
     Tuple(Vec<Wanted>),
     Map(Box<Wanted>),
@@ -55,6 +57,20 @@ impl Row<'_> {
         Ok(self.with_defaults(convert)?)
     }
 
+    /// Refuses a row that has columns, and none of the fields that are `wanted`.
+    #[doc(hidden)]
+    pub fn check_fills(self, wanted: &Wanted) -> Result<(), Error> {
+        let names = self.fields().map(Row::name);
+        Ok(if names.clone().all(|name| self.is_metadata(name)) { Ok(()) } else { wanted.check_fills(names) }?)
+    }
+
+    /// One value of a message in JSON, converted as that of a file's column with this name would be.
+    #[doc(hidden)]
+    pub fn converted(name: &str, json: &str, wanted: &Wanted) -> Option<Vec<u8>> {
+        let (cell, conventions) = (Cell::of_json(json).ok()?, Conventions::default());
+        Row::new(&cell, &conventions).at(name, &cell).to_json(wanted).ok()
+    }
+
     /// Whether it marks a null, and is none of `words`.
     fn is_null_among(self, words: &[String]) -> bool {
         self.may_be_null() && !matches!(self.cell, Cell::Untyped(text) if words.iter().any(|word| word == text))
@@ -70,13 +86,21 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
         Wanted::Any => write_as_it_is(row, json),
         Wanted::Optional(_) if row.is_empty() => put((), json),
         Wanted::Optional(inner) => {
-            let is_null = match &**inner {
+            let is_null = match if let Wanted::OrAsWritten(inner) = &**inner { &**inner } else { &**inner } {
                 Wanted::Text | Wanted::Bytes | Wanted::Any => false,
                 Wanted::Symbol(words) => row.is_null_among(words),
                 _ => row.may_be_null(),
             };
             if is_null { put((), json) } else { write(row, inner, json) }
         }
+        Wanted::OrAsWritten(inner) => write(row, inner, json).or_else(|misfit| match (row.written, row.cell) {
+            (Some(written), _) | (_, &Cell::Number(written)) => {
+                json.extend(written.bytes());
+                Ok(())
+            }
+            (_, Cell::Boolean(truth)) => put(truth, json),
+            _ => Err(misfit),
+        }),
         Wanted::List(_)
         | Wanted::Tuple(_)
         | Wanted::Map(_)
@@ -87,6 +111,7 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
             Wanted::Boolean => put(row.boolean()?, json),
             Wanted::Integer => put(row.integer()?, json),
             Wanted::CountOrTime if let Some(count) = row.whole_number() => put(count, json),
+            Wanted::CountOrTime if let Ok(count) = row.decimal() => put(count, json),
             Wanted::Micros => put(row.time_in(1000)?, json),
             Wanted::Number if !matches!(row.cell, Cell::Float(_)) && row.decimal()?.parse::<i128>().is_ok() => {
                 put(row.integer()?, json)
