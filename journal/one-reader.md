@@ -24,4 +24,5 @@ So a line's nested values keep their text beside their cells, as `Cell::Written`
 ## What is left
 
 - A live Rust job reads JSON by serde alone, which ignores other spellings, and takes a message that fills no field. It needs a deserializer that wraps serde's.
+- The value of a Python `Changelog` may still fill no field, since an export's row with a key and only other columns is ordinary. An envelope there is a record of defaults, if every field has one.
 - In Python and Rust, a backfill converts values that the live job rejects, such as `"5"` for an integer. The live job then says so.

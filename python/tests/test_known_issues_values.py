@@ -88,7 +88,8 @@ CREATE TABLE copies (card TEXT); INSERT INTO copies SELECT card FROM t;
 CREATE TABLE o (spent DECIMAL(12, 2), before INT); INSERT INTO o SELECT
     sum(fee) OVER (PARTITION BY card, n ORDER BY at ROWS 9 PRECEDING) AS spent,
     lag(n) OVER (PARTITION BY card, n ORDER BY at) AS before FROM t;
-CREATE TABLE w (cards BIGINT); INSERT INTO w SELECT count(DISTINCT n) AS kinds FROM t GROUP BY card, date_trunc('day', at)"""
+CREATE TABLE w (cards BIGINT); INSERT INTO w SELECT count(DISTINCT n) AS kinds
+    FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(at), INTERVAL '1' DAY)) GROUP BY card, window_start"""
 
 
 @pytest.fixture(scope="module")
@@ -131,8 +132,7 @@ def test_the_value_that_lag_holds_is_shown(rules: Launcher) -> None:
 @known_issue("console-503")
 def test_a_window_is_shown_with_its_columns_names(rules: Launcher) -> None:
     shown = state_in(rules, "w.windows", "a")
-    assert "value" in shown, shown
-    expect("kinds" in shown, True, symptom=False)
+    expect(("kinds" in shown, "bincode_hex" in shown), (True, False), symptom=(False, True))
 
 
 @known_issue("console-504")

@@ -19,14 +19,14 @@ from support import PROGRAMS
 COUNT = 1000
 FILE = Path("in.parquet")
 SUMS = """
-from datetime import date
+from datetime import datetime
 class Card(tarn.State):
     cents: int = 0
-    since: date | None = None
-def show(_: str, card: Card):
+    since: datetime | None = None
+def show(_: int, card: Card):
     yield card.cents
 job = tarn.Job("sums")
-job.source("in", str).key_by(str).process(show, name="cards").sink("out")
+job.source("in", int).key_by(lambda it: f"card-{it}").process(show, name="cards").sink("out")
 """
 
 
@@ -49,8 +49,9 @@ def copy(columns: str, *flags: str, file: Path = FILE) -> Any:
 
 
 def write(since: int = 0, notes: dict[str, str] | None = None) -> None:
-    days = pa.array([since] * COUNT, pa.date32())
-    columns = {"key": [f"card-{it}" for it in range(COUNT)], "cents": [777_777] * COUNT, "since": days}
+    """`since` counts days."""
+    times = pa.array([since * 86_400_000] * COUNT, pa.timestamp("ms", "UTC"))
+    columns = {"key": [f"card-{it}" for it in range(COUNT)], "cents": [777_777] * COUNT, "since": times}
     table = pa.table(columns).replace_schema_metadata(notes)
     pq.write_table(table, FILE, write_page_checksum=True, compression="none", use_dictionary=False)
 
@@ -91,19 +92,19 @@ def test_a_footer_with_no_total_hides_no_row() -> None:
     assert len(copy("cents BIGINT")) == COUNT
     with launch(Path.cwd(), SUMS, f"--import=cards={FILE}") as job:
         job.await_protection()
-        job.send("in", "card-999")
+        job.send("in", 999)
         assert job.values("out", 1) == [777_777]
 
 
 @pytest.mark.parametrize("complaint", SPOILT)
 def test_a_file_that_would_be_misread_is_refused(complaint: str) -> None:
     SPOILT[complaint]()
-    assert complaint in copy("cents BIGINT, since DATE")
+    assert complaint in copy("cents BIGINT, since TIMESTAMP")
     with launch(Path.cwd(), SUMS, f"--import=cards={FILE}") as job:
         assert complaint in settled(job)
 
 
-@pytest.mark.parametrize(("since", "columns"), [(0, "since DATE"), (-719_164, "cents BIGINT")])
+@pytest.mark.parametrize(("since", "columns"), [(0, "since TIMESTAMP"), (-719_164, "cents BIGINT")])
 def test_sparks_old_calendar_matters_only_for_early_days_that_are_read(since: int, columns: str) -> None:
     write(since, {"org.apache.spark.legacyDateTime": ""})
     assert len(copy(columns)) == COUNT
@@ -115,6 +116,12 @@ def test_an_early_time_of_spark_3_0_is_refused_as_int96() -> None:
     pq.write_table(table.replace_schema_metadata(notes), FILE, use_deprecated_int96_timestamps=True)
     assert "old calendar" in copy("at TIMESTAMP")
     assert copy("day DATE") == [{"day": "0001-01-01"}]
+
+
+def test_an_early_date_of_spark_2_is_refused() -> None:
+    table = pa.table({"day": [date(1582, 10, 15), date(1582, 10, 14)]})
+    pq.write_table(table.replace_schema_metadata({"org.apache.spark.sql.parquet.row.metadata": "{}"}), FILE)
+    assert "row 2, field `day`" in copy("day DATE")
 
 
 def test_a_declared_decimal_is_written_as_one() -> None:

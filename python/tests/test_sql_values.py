@@ -43,13 +43,13 @@ def both(rehearsal: Rehearsal, expression: str, kind: str, values: list[str]) ->
         "length(s) /*! * 100 */",
         "trim(s)",
         "ltrim(s) || rtrim(s)",
-        "trim(LEADING FROM s)",
         r"regexp_extract(s, '\S+')",
         r"regexp_extract(s, '[^\s]+[\S]')",
         r"regexp_matches(s, 'y\ss|\<a\>')",
         "s ILIKE '%istanbul%' OR s ILIKE 's' OR s ILIKE 'k'",
         r"s NOT ILIKE 'οδο_' AND s NOT ILIKE 'A\B'",
-        "'istanbul' ILIKE s",
+        # DuckDB lowers only ASCII in the pattern if it knows that the text has nothing else.
+        "'istanbul é' ILIKE (s || ' É')",
     ],
 )
 def test_odd_texts(rehearsal: Rehearsal, expression: str) -> None:

@@ -83,6 +83,8 @@ struct JsonReader {
     wanted: Wanted,
     /// Otherwise a message that `decode` takes has every field under its own name.
     has_defaults: bool,
+    /// Whether it reads a table's values. Their messages fill a key, and need fill no field.
+    has_key: bool,
 }
 
 impl JsonReader {
@@ -95,6 +97,7 @@ impl JsonReader {
         }
         match respelt() {
             Ok(respelt) => decode(respelt.as_ref().map_or(json, String::as_bytes)),
+            Err(_) if self.has_key => decode(json),
             Err(reason) => decode(json).and(Err(reason.into())),
         }
     }
@@ -114,9 +117,9 @@ impl Format {
     }
 
     #[staticmethod]
-    fn json_reader(decode: Object, wanted: &str, has_defaults: bool) -> PyResult<Format> {
+    fn json_reader(decode: Object, wanted: &str, has_defaults: bool, has_key: bool) -> PyResult<Format> {
         let wanted = serde_json::from_str(wanted).map_err(invalid)?;
-        Ok(Kind::JsonReader(JsonReader { decode, wanted, has_defaults }.into()).into())
+        Ok(Kind::JsonReader(JsonReader { decode, wanted, has_defaults, has_key }.into()).into())
     }
 
     #[staticmethod]
@@ -272,7 +275,7 @@ impl Decode<Object> for Format {
                 Kind::Plain(decode) => decode.call1(py, (row.payload()?,)),
                 Kind::JsonReader(reader) => {
                     let record = reader.decode.call1(py, (row.to_json(&reader.wanted)?,)).or_reason(py)?;
-                    return row.check_fills(&reader.wanted).map(|()| record);
+                    return if reader.has_key { Ok(record) } else { row.check_fills(&reader.wanted).map(|()| record) };
                 }
                 Kind::WithRows(_, rows) => rows.1.call1(py, (row.to_json(&rows.0)?,)),
                 Kind::AvroReader(avro, helpers) => {

@@ -79,28 +79,36 @@ pub fn free_names(tokens: &mut [TokenWithSpan]) {
 
 /// `tokens` are those of the query's statement.
 pub fn check_aliases(query: &Query, tokens: &[TokenWithSpan]) -> Result<()> {
+    // The parser keeps no place for a name in single quotes.
+    let is_text = |it: &TokenWithSpan| matches!(it.token, Token::SingleQuotedString(_));
+    if let Some(pair) = tokens.windows(2).find(|pair| pair.iter().all(is_text)) {
+        return Err(refusal_of(&pair[1], "join texts with ||"));
+    }
     query.visit(&mut Aliases(tokens)).break_value().map_or(Ok(()), Err)
+}
+
+fn refusal_of(name: &TokenWithSpan, remedy: &str) -> Refusal {
+    Refusal::new(format!("{name} would be taken for the column's name; {remedy}, or put AS before a name"))
+        .at(name.span.start)
 }
 
 struct Aliases<'a>(&'a [TokenWithSpan]);
 
 impl Aliases<'_> {
-    /// What to do about an alias that was meant as the end of its expression.
-    fn remedy_for(&self, alias: &Ident) -> Option<&'static str> {
+    /// Refuses an alias that was meant as the end of its expression.
+    fn refusal(&self, alias: &Ident) -> Option<Refusal> {
         let at = self.0.iter().position(|it| it.span == alias.span)?;
         let [.., earlier, last, own] = &self.0[..=at] else { return None };
-        match &last.token {
-            word if is_word(word, "AS") => None,
-            _ if alias.quote_style == Some('\'') => Some("join texts with ||"),
-            _ if is_word(&own.token, "ISNULL") || is_word(&own.token, "NOTNULL") => {
-                Some("write IS NULL or IS NOT NULL")
-            }
-            Token::Number(..) if last.span.end == own.span.start => Some("write only digits in a number"),
+        let remedy = match &last.token {
+            word if is_word(word, "AS") => return None,
+            _ if is_word(&own.token, "ISNULL") || is_word(&own.token, "NOTNULL") => "write IS NULL or IS NOT NULL",
+            Token::Number(..) if last.span.end == own.span.start => "write only digits in a number",
             Token::Number(..) | Token::SingleQuotedString(_) if is_word(&earlier.token, "INTERVAL") => {
-                Some("give the interval a unit such as SECOND or DAY")
+                "give the interval a unit such as SECOND or DAY"
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        Some(refusal_of(own, remedy))
     }
 }
 
@@ -108,14 +116,10 @@ impl Visitor for Aliases<'_> {
     type Break = Refusal;
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Refusal> {
-        for item in &select.projection {
-            if let SelectItem::ExprWithAlias { alias, .. } = item
-                && let Some(remedy) = self.remedy_for(alias)
-            {
-                let reason = format!("{alias} would be taken for the column's name; {remedy}, or put AS before a name");
-                return ControlFlow::Break(Refusal::new(reason).at(alias.span.start));
-            }
-        }
-        ControlFlow::Continue(())
+        let refusal_for = |item: &SelectItem| match item {
+            SelectItem::ExprWithAlias { alias, .. } => self.refusal(alias),
+            _ => None,
+        };
+        select.projection.iter().find_map(refusal_for).map_or(ControlFlow::Continue(()), ControlFlow::Break)
     }
 }
