@@ -65,6 +65,9 @@ pub trait Inheriting {
     fn with_types_of(&self, meta: &[u8], others: &[bytes::Bytes], heirs: &BTreeSet<String>)
     -> Result<Vec<u8>, Failure>;
 
+    /// A stopped task's `meta`, with its stages [renamed](super::Program::rename).
+    fn renamed(&self, meta: &[u8], renames: &super::Renames) -> Result<Vec<u8>, Failure>;
+
     /// Holds a checkpoint that other code has made, and that this is to replay from, against what no plan shows. Gives the
     /// meta to restore.
     fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure>;
@@ -118,7 +121,7 @@ pub trait Asking {
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
 
-    /// Whether some lookup has more calls to make than it may have under way.
+    /// Whether some lookup has more calls to make than it may have under way, in all or for one key.
     fn has_queued_calls(&self) -> bool;
 
     /// Whether any record waits for the answer to a lookup.
@@ -174,6 +177,10 @@ pub trait Timekeeping {
     /// while an input with a long lag is idle. The answer is a decision.
     fn restrain(&self, heard: Watermark, all: &Watermarks) -> Watermark;
 
+    /// For each upstream whose watermark releases records on their way to `features`: the time through which all its tasks
+    /// have sent those, given every vertex's watermark. The answer is a decision.
+    fn release_marks(&self, all: &Watermarks) -> Vec<u64>;
+
     /// For a source that [goes by event time](Timekeeping::event_time): what it may read, given every vertex's watermark. The
     /// answer only guides decisions, so a replay does not ask.
     fn pace(&mut self, all: &Watermarks) -> Pace;
@@ -182,7 +189,7 @@ pub trait Timekeeping {
     /// partitions. It is asked after [`pace`](Timekeeping::pace), and the answer is a decision.
     fn backlog(&mut self, unread: &[super::Unread], clock_us: u64) -> tarn_protocol::Backlog;
 
-    /// Whether it holds records of a backlog, or later tasks may be holding some for it. It is not at rest meanwhile.
+    /// Whether it holds records in order to merge them, or later tasks may be holding some for it. It is not at rest meanwhile.
     fn is_merging(&self) -> bool;
 
     /// Whether a step would let any of those go on. It should take no more frames until they have.

@@ -81,7 +81,10 @@ impl<T: Data, K: 'static> Stream<T, K> {
     /// floats.
     #[doc(hidden)]
     pub fn note_decimals(&self, output: &str, fields: Vec<wire::DecimalField>) {
-        self.graph.borrow_mut().backfill.decimals.insert(output.to_owned(), fields);
+        // Several tables may write one stream.
+        let keep_common = |earlier: &mut Vec<_>| earlier.retain(|it| fields.contains(it));
+        let graph = &mut *self.graph.borrow_mut();
+        graph.backfill.decimals.entry(output.to_owned()).and_modify(keep_common).or_insert(fields);
     }
 
     /// Notes that `stage` finds a time in these records, so that a backfill must not take them in the order of their files.

@@ -31,7 +31,7 @@ pub struct Profile {
 }
 
 /// A field of an output that is declared as a decimal.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct DecimalField {
     pub name: String,
     pub digits: u8,
