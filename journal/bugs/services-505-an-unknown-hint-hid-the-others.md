@@ -8,4 +8,4 @@ Found by a test of ordinary Python jobs, at f3504233.
 
 **Fix.** `_hints.py` evaluates each hint by itself, asks 3.14 for forward references, and unwraps aliases in one place.
 
-**Test.** Two tests in `test_plain_python.py`. The suite runs on 3.11, so nothing in it covers 3.14.
+**Test.** Two tests in `test_plain_python.py`. The suite runs on 3.11, and the cases for 3.14 were run by hand.
