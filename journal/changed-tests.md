@@ -853,3 +853,10 @@ Somebody who wrote none of them read every change to an existing test between th
 | --- | --- | --- |
 | `follow` in `clock/tests.rs` | Its offset is also given as the median host's | A process no longer follows its own machine. The two tests that use it ask for the same numbers |
 | `test_a_message_that_came_during_a_pause_has_its_age` | It is no longer expected to fail | core-604 is mended |
+
+## Values and files
+
+| test | change | why |
+| --- | --- | --- |
+| `test_just_the_valid_objects_are_read_and_as_python_reads_them` | Its model ignores spaces and hyphens in names, and expects a dead letter for an object with fields and neither column | Those are [the reader's rules](one-reader.md) now. Its messages and its seed are the same |
+| The tests of clients-603 and 604 | They have moved to `test_foreign_writers.py`, and must pass | Stricter. They have a sink, and lists and nested messages, too |
