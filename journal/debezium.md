@@ -92,5 +92,4 @@ In SQL a row's key is stored as tagged fields, while the join's is text. The ope
 In one whole run of the tests, the case in SQL with a key of two columns still found row 7's text in the checkpoints after the erasure. The job's log showed no takeover, and its files were not kept.
 A copy of the test that names the file then passed 940 times, 880 of them for that case, on 32 crowded cores and on groups of four. The test has been left as it is.
 
-One guess is a race in the test. It waits until every row's text is in some checkpoint, which a frame in flight satisfies too, and a record that arrives after an erasure makes new state.
-But an erasure waits for a checkpoint before it is made, so that frame would have had to be slow. A leak has not been ruled out.
+The first guess was a race in the test. It was [a leak in every erasure](bugs/erase-once-old-frames-stayed-in-checkpoints.md), which a long `silence` shows every time.

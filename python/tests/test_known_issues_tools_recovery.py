@@ -1,6 +1,5 @@
-"""Open bugs of going back, `tarn recover`, shared imports and certificates; see docs/known-issues.md."""
+"""Open bugs of `tarn recover`, shared imports and certificates; see docs/known-issues.md."""
 
-import json
 import shutil
 import subprocess
 import sys
@@ -8,141 +7,17 @@ from pathlib import Path
 
 import pandas as pd
 from known_issues import expect, known_issue, launch, script, settled, stop
-from support import PATIENCE_S, PROGRAMS, Launcher, server, wait_for
+from support import PROGRAMS, Launcher, server, wait_for
 from test_imports import create_input
-
-RARELY = "--checkpoint-interval=1h"
-
-COUNTS = """
-class Total(tarn.State):
-    count: int = 0
-
-def count(_: str, total: Total) -> int:
-    total.count += 1
-    return total.count
-
-job = tarn.Job("cards", version=0)
-job.source("in", tarn.Text()).key_by(lambda it: it).process(count).sink("out")
-"""
-
-CHARGES = """
-import json
-
-async def bank(what: str, idempotency_key: str) -> str:
-    with open("bank", "a") as file:
-        print(json.dumps([what, idempotency_key]), file=file)
-    return what
-
-def note(what: str, all: list[str]) -> list[str]:
-    all.append(what)
-    return all
-
-job = tarn.Job("billing")
-orders = job.source("in", tarn.Text()).key_by(lambda it: it)
-orders.lookup(bank, ask=lambda it: it, finish=lambda _, it: it).process(note).sink("out")
-"""
+from test_sources_read_again import CHARGES, COUNTS, RARELY, lose_part, most_keys_of_a_call
 
 
 def attempt(job: Launcher, *words: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(["tarn", *words], env=job.variables, capture_output=True, text=True)
 
 
-def save_and_stop(job: Launcher, name: str) -> None:
-    job.tarn("savepoint", "--stop", str(job.folder / name))
-    job.process.wait(PATIENCE_S)
-
-
-def most_keys_of_a_call(folder: Path) -> int:
-    """How often a service that honours idempotency keys has acted on one request."""
-    calls = {tuple(json.loads(line)) for line in (folder / "bank").read_text().splitlines()}
-    return max(sum(what == other for other, _ in calls) for what, _ in calls)
-
-
-def lose_part(folder: Path, task: int) -> None:
-    for part in folder.glob(f"tarn-data/checkpoints/*/*/parts/*_{task}"):
-        part.unlink()
-
-
-@known_issue("tools-609")
-def test_a_leftover_from_does_not_take_the_job_back_unasked_after_a_later_import_has_failed(tmp_path: Path) -> None:
-    with launch(tmp_path, COUNTS) as job:
-        job.await_protection()
-        save_and_stop(job, "january")
-    with launch(tmp_path, COUNTS, "--from=january", "--yes") as job:
-        job.await_protection()
-        job.send("in", "a", "a")
-        job.values("out", 2)
-        save_and_stop(job, "june")
-    flawed = COUNTS.replace("version=0", "version=1") + 'job.migrate("count", lambda old: old.cuont, since=1)'
-    with launch(tmp_path, flawed, "--from=june", "--yes") as job:
-        assert "cuont" in settled(job)
-    with launch(tmp_path, COUNTS, "--from=january") as job:
-        if "--go-back" in settled(job):
-            return
-        job.send("in", "a")
-        counts = wait_for(lambda: it if 3 in (it := job.values("out", 3)) else None)
-        expect(counts, [1, 2, 3], symptom=[1, 2, 1, 2, 3])
-
-
-@known_issue("tools-601")
-def test_the_writes_of_a_source_that_a_savepoint_lacks_keep_their_keys_in_going_back(tmp_path: Path) -> None:
-    with launch(tmp_path, CHARGES) as job:
-        job.await_protection()
-        save_and_stop(job, "monday")
-    code = f"""{CHARGES}
-refunds = job.source("refunds", tarn.Text()).key_by(lambda it: it)
-refunds.lookup(bank, ask=lambda it: it, finish=lambda _, it: it, name="refund").sink("refunded")"""
-    with launch(tmp_path, code) as job:
-        job.await_protection()
-        job.send("refunds", "a")
-        job.values("refunded", 1)
-        stop(job)
-    with launch(tmp_path, code, "--from=monday", "--yes") as job:
-        if "TWICE" in settled(job):
-            return
-        job.values("refunded", 2)
-        expect(most_keys_of_a_call(tmp_path), 1, symptom=2)
-
-
-@known_issue("tools-602")
-def test_writes_keep_their_keys_in_an_import_without_a_savepoint(tmp_path: Path) -> None:
-    with launch(tmp_path, CHARGES) as job:
-        job.await_protection()
-        job.send("in", "a")
-        job.values("out", 1)
-        save_and_stop(job, "monday")
-    with launch(tmp_path, CHARGES, "--import=note=monday/note/values", "--yes") as job:
-        if "TWICE" in settled(job):
-            return
-        job.values("out", 2)
-        expect(most_keys_of_a_call(tmp_path), 1, symptom=2)
-
-
-@known_issue("tools-610")
-def test_going_back_does_not_move_the_start_of_a_source_that_the_savepoint_lacks(tmp_path: Path) -> None:
-    def list_after(job: Launcher, word: str) -> list[str]:
-        """The source skips what is sent before it has begun."""
-        job.send("refunds", word)
-        lists = [json.loads(it)["value"] for it in job.tarn("tail", "refunded", "--no-follow").splitlines()]
-        return next((it for it in lists if word in it), [])
-
-    with launch(tmp_path, CHARGES) as job:
-        job.await_protection()
-        save_and_stop(job, "monday")
-    code = f"""{CHARGES}
-job.source("refunds", tarn.Text(), start="latest").key_by(lambda _: 0).process(note, name="refund").sink("refunded")"""
-    with launch(tmp_path, code) as job:
-        job.await_protection()
-        wait_for(lambda: list_after(job, "early"))
-        stop(job)
-    with launch(tmp_path, code, "--from=monday", "--yes") as job:
-        if "Nothing has been changed" in settled(job):
-            return
-        expect(set(wait_for(lambda: list_after(job, "last"))), {"early", "last"}, symptom={"last"})
-
-
 @known_issue("tools-603")
-def test_the_writes_of_a_source_that_has_lost_its_part_keep_their_keys_if_recover_says_so(tmp_path: Path) -> None:
+def test_the_writes_of_a_source_that_has_lost_its_part_keep_their_keys(tmp_path: Path) -> None:
     with launch(tmp_path, CHARGES, RARELY) as job:
         job.await_protection()
         job.send("in", "a")
@@ -151,8 +26,7 @@ def test_the_writes_of_a_source_that_has_lost_its_part_keep_their_keys_if_recove
     lose_part(tmp_path, 0)
     with launch(tmp_path, CHARGES, RARELY) as job:
         assert "cannot restore the state of task 0" in settled(job)
-        if "TWICE" in job.tarn("recover", "--yes"):
-            return
+        assert "TWICE" in job.tarn("recover", "--yes")
         job.values("out", 2)
         expect(most_keys_of_a_call(tmp_path), 1, symptom=2)
 

@@ -11,12 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LARGE_STAGE: &str = "velocity";
 /// A second loss this long after the first should be only a short takeover.
 const TIME_BETWEEN_LOSSES: Duration = Duration::from_secs(6);
 const SAMPLED_TIME: Duration = Duration::from_secs(3);
+/// For a standby to fetch the files that it lacks, and then the rewritten ones, at the case's slow rate.
+const COPIES_TIME: Duration = Duration::from_secs(240);
 
 /// A standby that lacks its files takes over, and reads from its lenders. One of those is then corrupted, one paused and one killed.
 pub fn under_faults(name: &str, options: Options) -> Result<Report> {
@@ -70,7 +72,14 @@ pub fn erased(name: &str, options: Options) -> Result<Report> {
         ensure!(have_ended(&status), "an erased checkpoint is lent again");
         ensure!(lacking_bytes(&status, &standby) > 0, "the loans lasted until the standby had its files");
         // The rest of the erasure waits for copies of a minute each.
-        Ok(erasure.kill().and_then(|()| erasure.wait()).map(drop)?)
+        let began = Instant::now();
+        while erasure.try_wait()?.is_none() && began.elapsed() < COPIES_TIME {
+            run.hold(SAMPLED_TIME)?;
+        }
+        run.engine.finish_command(erasure)?;
+        run.note(format!("the erasure ended {:.0?} after the check of its loans", began.elapsed()));
+        ensure!(loans_in(&run.engine.status()?).is_empty(), "a worker has a loan's file after the erasure");
+        Ok(())
     })
 }
 

@@ -239,7 +239,7 @@ fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> R
     browser.await_text(".waivers", "Not exactly once")?;
     browser.await_text("#condition", "protected against")?;
     browser.click(".waivers button")?;
-    browser.await_text(".waivers", "the marker is there")?;
+    browser.await_text(".waivers", "a stage failed")?;
     browser.photograph("waivers")?;
 
     job.lose_all_state()?;

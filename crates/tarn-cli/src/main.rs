@@ -41,6 +41,9 @@ enum Command {
     /// Read a savepoint for a job that starts from it. The job runs this, and gives its request on standard input
     #[command(hide = true)]
     ImportState,
+    /// Remove a folder once standard input has closed. `tarn savepoint` runs this for its temporary folder
+    #[command(hide = true)]
+    RemoveAfterInput { dir: std::path::PathBuf },
     /// Look at a job in SQL without running it
     #[command(subcommand)]
     Sql(commands::sql::Command),
@@ -81,6 +84,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Savepoint(options) => commands::savepoint::run(options).await,
             Command::Backfill(options) => commands::backfill::run(options),
             Command::ImportState => commands::import::run().await,
+            Command::RemoveAfterInput { dir } => commands::scratch::remove_after_input(&dir),
             Command::Sql(command) => commands::sql::run(command),
             Command::Certs(options) => commands::certs::run(options),
             Command::Optimize(options) => commands::optimize::run(options),

@@ -183,12 +183,13 @@ pub(crate) async fn tidy(
         tracing::warn!("cannot trim the ledger until the next checkpoint: {error}");
         is_trimmed = false;
     }
-    let (mut warnings, is_pinned) = (Vec::new(), process.savepoints.are_being_read());
-    if !is_pinned && let Err(error) = instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await {
-        warnings.push(format!("cannot remove old checkpoints until the next one: {error}"));
-    }
-    if is_trimmed && !is_pinned && warnings.is_empty() {
-        process.tidied.send_replace(checkpoint);
+    let mut warnings = Vec::new();
+    if !process.savepoints.are_being_read() {
+        match instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await {
+            Ok(true) if is_trimmed => _ = process.tidied.send_replace(checkpoint),
+            Ok(_) => {}
+            Err(error) => warnings.push(format!("cannot remove old checkpoints until the next one: {error}")),
+        }
     }
     if let Some(backups) = Backups::of(&instance)
         && let Err(error) = backups.prune().await

@@ -90,6 +90,7 @@ pub struct Prepared {
     /// Whether the stage can be asked which keys have state.
     pub is_queryable: bool,
     /// Each key of the request that fits the stage: its place there, and its readings. `change` has them all.
+    /// An erasure from all stages gives none for a stage that it must pass over.
     pub given: Vec<(usize, Vec<Reading>)>,
     /// What it sets, and to which value, as that was understood.
     pub setting_words: (String, String),

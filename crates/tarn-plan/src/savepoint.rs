@@ -106,6 +106,9 @@ pub struct FixedStart {
     pub origin: u32,
     /// By partition. `None` stands for the oldest message, whichever that is by the time it is read.
     pub offsets: Vec<Option<u64>>,
+    /// The stream. Up to stored format 28 it was left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<String>,
     /// The stream, if they are its ends at that time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest_of: Option<String>,

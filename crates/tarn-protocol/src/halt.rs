@@ -86,6 +86,22 @@ impl Cause {
         matches!(self, Cause::StoreLoss | Cause::UnrestorableAfterMigration(_))
     }
 
+    /// What may be kept of a failure for good, since it quotes no record.
+    pub fn describe(&self) -> String {
+        let kind = match self {
+            Cause::Stage => "a stage failed".into(),
+            Cause::StoreLoss => "a store had lost what it had confirmed".into(),
+            Cause::LedgerLoss => "the ledger had lost decisions that it had confirmed".into(),
+            Cause::Unrestorable(task) | Cause::UnrestorableAfterMigration(task) => {
+                format!("the state of task {task} could not be restored")
+            }
+            Cause::UnreadableInput => "an input was damaged".into(),
+            Cause::MissedDeletions(stream) => format!("the job may have missed deletions in input {stream:?}"),
+            Cause::Other | Cause::Unrecorded => "the job failed".into(),
+        };
+        format!("{kind}; the leader's log of that time has the error")
+    }
+
     /// Its stored name, which has no [`SEPARATOR`] in it. No name may change.
     fn code(&self) -> Option<String> {
         Some(match self {

@@ -51,6 +51,7 @@ mod savepoint;
 mod settling;
 mod topology;
 mod trace;
+mod traffic;
 pub mod varint;
 mod waiver;
 mod watermark;
@@ -75,6 +76,7 @@ pub use savepoint::{frames_in_flight, part_at_rest};
 pub use settling::Settling;
 pub use topology::{Topology, Vertex, VertexId};
 pub use trace::TraceEvent;
+pub use traffic::Traffic;
 pub use waiver::{
     CutBack, Repairs, Waiver, emptied_part, frames_between, part_between, part_with_meta, uncommitted_in_part,
 };

@@ -20,7 +20,7 @@ pub struct Waiver {
     pub epoch: Epoch,
     /// When the operator agreed.
     pub at_unix_ms: u64,
-    /// Why the job had failed.
+    /// Why the job had failed. The record keeps only the kind of failure, since no erasure reaches it.
     pub error: String,
     /// The checkpoint that the job went on from.
     pub checkpoint: Tick,

@@ -15,7 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tarn_connectors::{ControlStore, Error, Input, InputPosition, Landmark, Result, StartingOffsets, Stored};
 use tarn_plan::program::PlannedVertex;
 use tarn_plan::task_meta::{Began, TaskMeta};
-use tarn_protocol::VertexId;
+use tarn_protocol::{Epoch, VertexId};
 
 /// The version of a record that is not known to be backed up. Once it is, it is stored again as it was.
 const FIRST_VERSION: u64 = 1;
@@ -102,6 +102,22 @@ impl Starting {
     ) -> Result<Option<u32>> {
         let Starts(offsets) = Starting::of_stage(job, instance, source.stages[0].clone(), began).decided().await?;
         Ok(offsets.map(|offsets| offsets.len() as u32))
+    }
+
+    /// Where the source called `stage` first began to read under this `origin`, as [`fix`](Starting::fix) gives that.
+    /// It is not known if an import chose the origin, or another control store has the record.
+    pub async fn first_offsets(
+        job: &Job,
+        instance: &Instance,
+        stage: &str,
+        origin: u32,
+    ) -> Result<Option<Vec<Option<u64>>>> {
+        for began in [Began::In(Epoch(origin)), Began::Replaced(Epoch(origin))] {
+            if let Starts(Some(starts)) = Starting::of_stage(job, instance, stage.to_owned(), began).decided().await? {
+                return Ok(Some(starts.into_iter().map(|start| Some(start?.offset)).collect()));
+            }
+        }
+        Ok(None)
     }
 
     /// Where `setting` is now for the source called `stage`, by partition, as a [`FixedStart`] has it.

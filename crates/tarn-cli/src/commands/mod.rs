@@ -10,6 +10,7 @@ pub mod new;
 pub mod optimize;
 pub mod revert;
 pub mod savepoint;
+pub mod scratch;
 pub mod send;
 pub mod sql;
 pub mod state;

@@ -2,6 +2,7 @@
 
 use super::admin::{ASK_INTERVAL, LEADERLESS_PATIENCE, repeat_until_done};
 use super::counted;
+use super::scratch::Scratch;
 use crate::client::{Client, Failure, Target};
 use anyhow::{Result, bail};
 use axum::http::Method;
@@ -53,12 +54,14 @@ struct Session {
     options: Options,
     client: Client,
     started: Instant,
+    scratch: Scratch,
 }
 
 pub async fn run(options: Options) -> Result<()> {
     // State is as private here as in the job's own folder.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-    let session = Session { client: options.target.client()?, options, started: Instant::now() };
+    let session =
+        Session { client: options.target.client()?, options, started: Instant::now(), scratch: Scratch::new()? };
     let draft = block_in_place(|| Draft::new(&session.options.destination))?;
     session.post::<Pinned>(PIN).await?;
     tokio::spawn(keep_pinning(session.client.clone().with_patience(PIN_PATIENCE), session.options.target.url.clone()));
@@ -97,7 +100,7 @@ impl Session {
         let mut checkpoint =
             if self.options.stop { self.stopping_point().await? } else { self.quiet_checkpoint().await? };
         let threads = self.options.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-        let resources = Resources { threads, memory_bytes: self.options.memory, dir: std::env::temp_dir() };
+        let resources = Resources { threads, memory_bytes: self.options.memory, dir: self.scratch.dir().into() };
         let (done, tasks) = (AtomicUsize::new(0), checkpoint.origin.plan.topology().task_count());
         let on_task = || match done.fetch_add(1, Relaxed) + 1 {
             done if done * 4 / tasks > (done - 1) * 4 / tasks => {

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use tarn_plan::program::Plan;
-use tarn_protocol::{Record, Repairs, TaskId, Tick};
+use tarn_protocol::{Record, Repairs, TaskId, Tick, VertexId};
 use tarn_runtime::continuity::input_check::sound_part;
 use tarn_runtime::job::{Instance, Job, plan_of};
 
@@ -35,7 +35,19 @@ pub(crate) async fn assess(
             repairs.lost_parts.push(task);
         }
     }
-    let losses = lost.iter().map(|task| describe(plan, *task, repairs.lost_parts.contains(task))).collect();
+    let mut losses = Vec::from_iter(lost.iter().map(|task| describe(plan, *task, repairs.lost_parts.contains(task))));
+    let topology = plan.topology();
+    for (vertex, planned) in plan.vertices.iter().enumerate().filter(|_| job.plan.calls_made_again().is_some()) {
+        let are_lost = Vec::from_iter(topology.tasks_of(VertexId(vertex)).map(|it| repairs.lost_parts.contains(&it)));
+        // Only a task that is restored as it was takes its origin from a sibling.
+        let has_origin = !are_lost.contains(&true) || are_lost.contains(&false) && !record.reshapes_another();
+        if let Some(stream) = planned.source.as_ref().filter(|_| !has_origin) {
+            losses.push(format!(
+                "input {stream:?}: what its calls' idempotency keys were made from is lost, so a write without an id gets \
+                 another key when its message is read again, and its service may act TWICE"
+            ));
+        }
+    }
     repairs.lost_states = lost.into_iter().filter(|task| !repairs.lost_parts.contains(task)).collect();
     Ok(losses)
 }

@@ -163,9 +163,11 @@ fn in_doubt(why: &str) -> Refusal {
     (StatusCode::CONFLICT, format!("{why}, {remedy}"))
 }
 
-/// Says what each stage had, and names the keys that none had, since those may be misspelt.
+/// Says what each stage had, and names the keys that none had, since those may be misspelt. It also names the stages that no key
+/// fits, since theirs may have one as a part.
 fn describe_erasure(prepared: &[Prepared], found: &Found) -> String {
     let (mut by_outcome, mut given) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    let (passed_over, prepared): (Vec<_>, Vec<_>) = prepared.iter().partition(|it| it.given.is_empty());
     for Prepared { change: Change { stage, .. }, given: erased, .. } in prepared {
         let (of_stage, mut told) = (found.get(stage), BTreeMap::new());
         for (place, readings) in erased {
@@ -186,6 +188,10 @@ fn describe_erasure(prepared: &[Prepared], found: &Found) -> String {
     let unknown = Vec::from_iter(given.values().filter(|(_, is_found)| !is_found).map(|(shown, _)| shown.to_string()));
     if given.len() > 1 && !unknown.is_empty() {
         news.push(format!("no stage had {}", enumerate(unknown)));
+    }
+    if !passed_over.is_empty() {
+        let stages = Vec::from_iter(passed_over.iter().map(|it| &it.change.stage));
+        news.push(format!("it has NOT looked in {stages:?}, whose keys have another type or several parts"));
     }
     news.join("; ")
 }
@@ -234,7 +240,7 @@ impl Course {
         }
         let course = Course { process: self.process.clone(), id: self.id };
         let (edits, prepared) = aside(move || (course.by_task(&prepared), prepared)).await;
-        let stages = Vec::from_iter(prepared.iter().map(|it| &it.change.stage));
+        let stages = Vec::from_iter(prepared.iter().filter(|it| !it.given.is_empty()).map(|it| &it.change.stage));
         let record = self.process.led.borrow().clone().ok_or_else(deposed)?;
         let note = || async { reload::note_edit(&self.process.job, &record, &stages).await.map_err(sort) };
         persist("note an edit", note).await.map_err(|why| (StatusCode::CONFLICT, why.message))?;

@@ -3,17 +3,18 @@
 //! Every task's files are replaced, and not only those of the key's task. Another's may have the key from before a change of
 //! parallelism, or inside a record that once waited there.
 
-use super::edit::{Course, Refusal, ask, primaries};
+use super::edit::{Course, Refusal, aside, ask, primaries};
 use crate::Note;
 use axum::http::StatusCode;
-use futures::TryFutureExt;
 use futures::future::join_all;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::LedgerMark;
 use tarn_connectors::retry::persist;
 use tarn_plan::edit::{Errand, Leftovers};
-use tarn_protocol::{Epoch, Tick, WorkerId};
+use tarn_protocol::{Epoch, Tick, Traffic, WorkerId};
 use tarn_runtime::disks::{Disk, Disks, Place};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,10 +26,12 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_DIVISOR: u32 = 10;
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 const NAMES_TOLD: usize = 5;
+const PARTS_AT_ONCE: usize = 16;
 
 impl Course {
     /// Gives the disks that it could not reach, but for those of the workers that are called `wiped`.
     pub async fn purge(&self, wiped: &[String]) -> Result<Vec<Disk>, Refusal> {
+        self.outwait_old_frames().await?;
         let away = loop {
             // A standby that takes over has old files, so any change of roles starts this again. No primary rewrites twice.
             let epoch = self.rewrite_files().await?;
@@ -40,6 +43,45 @@ impl Course {
         self.clear_stores().await?;
         self.clear_imports().await?;
         Ok(away)
+    }
+
+    /// Returns once a checkpoint has no frame that was done with when the keys were erased. No later one has any either.
+    async fn outwait_old_frames(&self) -> Result<(), Refusal> {
+        let (began, earlier) = (Instant::now(), self.read_traffic().await?);
+        let mut later = earlier.clone();
+        loop {
+            let (process, earlier) = (self.process.clone(), earlier.clone());
+            let Some(task) = aside(move || Traffic::find_old_frames(&process.job.topology, &earlier, &later)).await
+            else {
+                return Ok(());
+            };
+            self.tell(format!("erased; waiting until task {task} has let go of the records that it has passed on"));
+            pause(began).await;
+            self.checkpoint().await?;
+            later = self.read_traffic().await?;
+        }
+    }
+
+    /// That of each task in the last checkpoint.
+    async fn read_traffic(&self) -> Result<Arc<[Traffic]>, Refusal> {
+        let (job, began) = (&self.process.job, Instant::now());
+        loop {
+            let record = self.next_record().await?;
+            let stores = job.checkpoints(record.assignment.instance);
+            let stores = &stores.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
+            let checkpoint = record.progress.checkpoint;
+            let read = |task| async move {
+                let part = stores.of(task).meta(task, checkpoint).await.map_err(|error| error.to_string())?;
+                aside(move || Traffic::of_part(&part)).await
+            };
+            let reads = Vec::from_iter(job.topology.tasks().map(read));
+            match stream::iter(reads).buffered(PARTS_AT_ONCE).try_collect::<Vec<_>>().await {
+                Ok(traffic) => return Ok(traffic.into()),
+                Err(why) => self.tell(format!("erased; waiting for a checkpoint that can be read: {why}")),
+            }
+            pause(began).await;
+            self.checkpoint().await?;
+        }
     }
 
     /// An import that was refused or killed may have left a stopping point that is too far ahead for any pruning.

@@ -6,13 +6,13 @@ use super::resuming::explain_failure;
 use crate::{CoordinatorLoop, Process};
 use axum::http::StatusCode;
 use std::time::Duration;
-use tarn_protocol::{Record, Tick, Waiver};
+use tarn_protocol::{Cause, Record, Tick, Waiver};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Answer;
 
 /// Less than a client waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(12);
-/// Of a waiver's error, and of its losses. The record goes to every worker whenever the assignment changes.
+/// Of a waiver's losses. The record goes to every worker whenever the assignment changes.
 const KEPT_BYTES_MAX: usize = 4 << 10;
 
 /// What the leader knows of a request to recover.
@@ -74,9 +74,9 @@ pub(crate) fn propose(Waiver { id, error, checkpoint, losses, .. }: &Waiver) -> 
     Answer { done: true, message, again: Some(format!("/admin/recover/{id:016x}")) }
 }
 
-/// The waiver as the record keeps it.
-pub(crate) fn abridge(mut waiver: Waiver, at_unix_ms: u64) -> Waiver {
-    waiver.error.truncate(waiver.error.floor_char_boundary(KEPT_BYTES_MAX));
+/// The waiver as the `record` of the failed job is to keep it. The error may quote a key, and no erasure reaches a record.
+pub(crate) fn abridge(mut waiver: Waiver, record: &Record, at_unix_ms: u64) -> Waiver {
+    waiver.error = record.progress.halt.as_ref().map_or(&Cause::Other, |halt| &halt.cause).describe();
     let (count, mut size_bytes) = (waiver.losses.len(), 0);
     waiver.losses.retain(|loss| {
         size_bytes += loss.len();

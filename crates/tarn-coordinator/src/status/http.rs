@@ -218,7 +218,7 @@ async fn recover(process: Arc<Process>, consent: Option<u64>) -> Response {
     match recover::assess(&process, &instance, &record).await {
         Ok(waiver) if consent == Some(waiver.id) => {
             tracing::warn!("an operator has consented to this: {}", recover::propose(&waiver).message);
-            let waiver = recover::abridge(waiver, process.clock.unix_us() / 1000);
+            let waiver = recover::abridge(waiver, &record, process.clock.unix_us() / 1000);
             administer(process, Request::Waive(record.assignment.rollback, waiver.into())).await
         }
         Ok(_) if consent.is_some() => problem(

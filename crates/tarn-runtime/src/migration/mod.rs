@@ -39,6 +39,8 @@ use tarn_protocol::{Assignment, Cause, CoordinatorId, Halt, JobPhase, Progress, 
 
 /// The oldest stored format that can be migrated.
 pub(crate) const OLDEST_FORMAT: u32 = 19;
+/// The last stored format whose waivers have a failure's own words, which may quote a key that is erased later.
+const WAIVERS_QUOTE_UNTIL: u32 = 28;
 /// The field that an earlier release's plan is given, with that release's format. No code makes such a plan, so the job
 /// that goes on from it always reshapes.
 const MARK: &str = "saved_in_format";
@@ -53,6 +55,9 @@ pub(crate) fn preview(stored: &Stored) -> Result<Record> {
     plan.entry(MARK).or_insert(packed.format.into());
     assignment.job = Value::from(plan).to_string();
     assignment.first_format.get_or_insert(packed.format);
+    if packed.format <= WAIVERS_QUOTE_UNTIL {
+        assignment.waivers.iter_mut().for_each(|waiver| waiver.error = Cause::Unrecorded.describe());
+    }
     Ok(Record { version: stored.version, assignment: assignment.into(), progress })
 }
 

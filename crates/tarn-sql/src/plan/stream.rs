@@ -163,10 +163,11 @@ impl Flow {
     pub fn key_by(self, slots: &[Slot]) -> Stream<Row, Key> {
         let keyed = self.0.into_iter().map(|branch| {
             let slots = slots.to_vec();
-            let key_of = move |row: &Row| key_of(row, &slots);
+            let (columns, key_of) = (slots.clone(), move |row: &Row| key_of(row, &slots));
+            let respell = move |given| crate::rows::text::respell(given, &columns);
             match branch {
-                Branch::Unkeyed(stream) => stream.key_by(key_of),
-                Branch::Keyed(stream) => stream.key_by(key_of),
+                Branch::Unkeyed(stream) => stream.key_by_with_spelling(key_of, respell),
+                Branch::Keyed(stream) => stream.key_by_with_spelling(key_of, respell),
             }
         });
         keyed.reduce(Stream::union).expect("a flow has a branch")

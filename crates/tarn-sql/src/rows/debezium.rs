@@ -1,6 +1,6 @@
 //! A table whose rows change, as Debezium writes it. Each change is a row, and a deletion is one that has only its key.
 
-use super::text::{Key, key_of};
+use super::text::{Key, key_of, respell};
 use super::{Row, Slot, Value, json, put};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
@@ -113,7 +113,9 @@ impl DebeziumRows for Rows {
     }
 
     fn key_of_joined(&self, joined: Key) -> Option<Bytes> {
-        let (slots, text) = (self.join_key.get()?, joined.as_deref()?);
+        let slots = self.join_key.get()?;
+        let joined = respell(joined, slots).ok()?;
+        let text = joined.as_deref()?;
         let values: Vec<Box<RawValue>> =
             if slots.len() == 1 { vec![to_raw_value(text).ok()?] } else { serde_json::from_str(text).ok()? };
         let fields = BTreeMap::from_iter(slots.iter().map(|it| &*it.name).zip(values));

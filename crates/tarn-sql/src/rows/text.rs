@@ -9,6 +9,7 @@ use jiff::SignedDuration;
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::{DateTimePrinter, Pieces};
 use jiff::tz::Offset;
+use serde_json::value::RawValue;
 use tarn::Error;
 
 const EPOCH: Date = date(1970, 1, 1);
@@ -130,6 +131,45 @@ pub fn write_json(value: Option<Value<'_>>, kind: Type, out: &mut Vec<u8>) -> Re
         (Some(value), _) => write_plain(value, kind, out)?,
     }
     Ok(())
+}
+
+/// The key that an operator means, as [`key_of`] writes it for these columns.
+pub fn respell(given: Key, slots: &[Slot]) -> Result<Key, String> {
+    let columns = Vec::from_iter(slots.iter().map(|it| format!("{} {}", it.name, it.kind))).join(", ");
+    let Some(text) = &given else { return Ok(None) };
+    let key = match slots {
+        [] => return Err("its only key is null".into()),
+        // Each of these has only one spelling.
+        [Slot { kind: Type::Text | Type::Integer { .. }, .. }] => return Ok(given),
+        [slot] => respell_value(text, slot.kind, write_plain).ok_or_else(|| format!("its key is {columns}"))?,
+        _ => respell_list(text, slots).ok_or_else(|| format!("its key is a list in JSON, of {columns}"))?,
+    };
+    Ok(Some(key))
+}
+
+fn respell_list(text: &str, slots: &[Slot]) -> Option<String> {
+    let parts = serde_json::from_str::<Vec<&RawValue>>(text).ok().filter(|parts| parts.len() == slots.len())?;
+    let respell = |(part, slot): (&RawValue, &Slot)| match serde_json::from_str::<Option<String>>(part.get()) {
+        Ok(None) => Some("null".to_owned()),
+        text => {
+            let text = text.ok().flatten().unwrap_or_else(|| part.get().to_owned());
+            respell_value(&text, slot.kind, |value, kind, out| write_json(Some(value), kind, out))
+        }
+    };
+    Some(format!("[{}]", parts.into_iter().zip(slots).map(respell).collect::<Option<Vec<_>>>()?.join(",")))
+}
+
+fn respell_value(
+    text: &str,
+    kind: Type,
+    write: fn(Value<'_>, Type, &mut Vec<u8>) -> Result<(), Error>,
+) -> Option<String> {
+    let value = if kind == Type::Text { Value::Text(text.as_bytes()) } else { parse(text, kind, None)? };
+    let mut out = Vec::new();
+    write(value, kind, &mut out).ok()?;
+    // A decimal with too many places would be rounded to another's key.
+    let is_same = |written: &String| !matches!(kind, Type::Decimal { .. }) || written.parse::<f64>() == text.parse();
+    String::from_utf8(out).ok().filter(is_same)
 }
 
 /// The key that these columns give a row.

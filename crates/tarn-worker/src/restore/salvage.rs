@@ -7,8 +7,9 @@ use crate::restore::loading::read_part;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
+use tarn_plan::savepoint::SavedTask;
 use tarn_plan::task_meta::{Began, TaskMeta};
-use tarn_protocol::{Halt, Repairs, TaskId, emptied_part, meta_of_part, part_between};
+use tarn_protocol::{Epoch, Halt, Repairs, TaskId, emptied_part, meta_of_part, part_between};
 use tarn_runtime::job::Instance;
 use tarn_state::SnapshotId;
 
@@ -32,14 +33,14 @@ pub(crate) async fn meta_of_lost(
     reason: Halt,
 ) -> Result<Bytes, Halt> {
     if repairs.lost_parts.contains(&id.task) {
-        return Ok(blank_meta(instance, Bytes::new()));
+        return Ok(blank_meta(instance.generation, Bytes::new()));
     }
     repairs.lost_states.contains(&id.task).then_some(()).ok_or(reason)?;
     Ok(meta_of_part(&part_without_state(id.task, &read_part(process, instance, id).await?, Bytes::new())?)?)
 }
 
-fn blank_meta(instance: &Instance, stages: Bytes) -> Bytes {
-    encode(&TaskMeta { began: Began::Replaced(instance.generation), stages, ..TaskMeta::default() })
+fn blank_meta(origin: Epoch, stages: Bytes) -> Bytes {
+    encode(&TaskMeta { began: Began::Replaced(origin), stages, ..TaskMeta::default() })
 }
 
 /// For a task that has lost its part. The tasks on either side still say how far each channel had come.
@@ -57,7 +58,14 @@ pub(crate) async fn part_anew(
     let read =
         |task| async move { read_part(process, instance, SnapshotId { task, ..id }).await.map(|part| (task, part)) };
     let parts: BTreeMap<_, _> = stream::iter(neighbours).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-    Ok(part_between(topology, id.task, &parts, blank_meta(instance, stages))?)
+    // A message that is read again must keep its call ids, and all tasks of a source have one origin.
+    let vertex = topology.locate(id.task).0;
+    let mut siblings = topology.tasks_of(vertex).filter(|_| process.job.plan.vertices[vertex.0].source.is_some());
+    let origin = match siblings.find(|task| !repairs.lost_parts.contains(task)) {
+        Some(task) => Epoch(SavedTask::of_part(&read(task).await?.1).map_err(|it| it.to_string())?.input.generation),
+        None => instance.generation,
+    };
+    Ok(part_between(topology, id.task, &parts, blank_meta(origin, stages))?)
 }
 
 fn encode(meta: &TaskMeta) -> Bytes {
@@ -67,7 +75,6 @@ fn encode(meta: &TaskMeta) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tarn_protocol::Epoch;
 
     #[test]
     fn a_frame_that_was_read_in_part_is_forgotten_with_its_producers_part() {

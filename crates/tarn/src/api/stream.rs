@@ -15,6 +15,7 @@ use crate::plan::flow::{Feed, Flow, meeting_place};
 use crate::plan::graph::{Graph, Label, Port, Wiring};
 use crate::step::fault::{Fault, Result};
 use crate::step::pipe::{Pipe, Reader};
+use crate::task::spelling::{Respell, respelling, spell_key};
 use either::Either;
 use std::cell::RefCell;
 use std::marker::PhantomData;
@@ -135,11 +136,30 @@ impl<T: Data, K: 'static> Stream<T, K> {
     ///
     /// Records that come from the same task keep their order. Those from different tasks are taken as they arrive.
     pub fn key_by<J: Data>(self, key_of: impl Fn(&T) -> J + Send + Sync + 'static) -> Stream<T, J> {
+        self.add_key(key_of, None)
+    }
+
+    /// For a language whose keys of several types share `J`. `respell` turns a key that an operator gives into the one that
+    /// `key_of` would make, or says why there is none.
+    #[doc(hidden)]
+    pub fn key_by_with_spelling<J: Data>(
+        self,
+        key_of: impl Fn(&T) -> J + Send + Sync + 'static,
+        respell: impl Fn(J) -> Result<J, String> + Send + Sync + 'static,
+    ) -> Stream<T, J> {
+        self.add_key(key_of, Some(respelling(respell)))
+    }
+
+    fn add_key<J: Data>(
+        self,
+        key_of: impl Fn(&T) -> J + Send + Sync + 'static,
+        respell: Option<Respell>,
+    ) -> Stream<T, J> {
         let key_of: KeyOf<T> = match needs_key_check::<J>() {
             false => Arc::new(move |record, bytes| encode_key(&key_of(record), bytes)),
             true => Arc::new(move |record, bytes| encode_checked_key(&key_of(record), bytes)),
         };
-        let route = Route::NewKey(key_of, KeyForm::of::<J>(), crate::task::spelling::spell_key::<J>);
+        let route = Route::NewKey(key_of, KeyForm::of::<J>(), spell_key::<J>, respell);
         self.graph.borrow_mut().check_stored::<J>("the key after", &self.flow.feeds()[0].stage);
         let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: route.clone(), ..feed });
         Stream::new(&self.graph, feeds.collect())

@@ -50,7 +50,7 @@ pub(crate) enum Route<T> {
     /// That of the key which it has.
     SameKey,
     /// That of a new key.
-    NewKey(KeyOf<T>, KeyForm, crate::task::spelling::SpellKey),
+    NewKey(KeyOf<T>, KeyForm, crate::task::spelling::SpellKey, Option<crate::task::spelling::Respell>),
     /// Every task.
     Broadcast,
 }

@@ -89,12 +89,14 @@ impl<T: Data> Feed<T> {
         graph.ports.unchanged.insert(arrival.port.number);
         let Feed { port: departure, route, stage } = self;
         match &route {
-            Route::NewKey(_, form, spell) => {
+            Route::NewKey(_, form, spell, respell) => {
+                graph.vertices[vertex.0].respell = respell.clone().or(graph.vertices[vertex.0].respell.take());
                 (graph.vertices[vertex.0].key_form, graph.vertices[vertex.0].spell_key) = (form.clone(), Some(*spell));
             }
             Route::SameKey => {
                 graph.vertices[vertex.0].key_form = graph.vertices[from.0].key_form.clone();
                 graph.vertices[vertex.0].spell_key = graph.vertices[from.0].spell_key;
+                graph.vertices[vertex.0].respell = graph.vertices[from.0].respell.clone();
             }
             Route::Forward | Route::Broadcast => graph.vertices[vertex.0].has_unkeyed_input = true,
         }

@@ -106,6 +106,7 @@ pub(crate) struct Vertex {
     pub key_form: KeyForm,
     /// If any come with keys, how people write those.
     pub spell_key: Option<crate::task::spelling::SpellKey>,
+    pub respell: Option<crate::task::spelling::Respell>,
     pub has_unkeyed_input: bool,
     pub has_lookup: bool,
     /// Whether it has an endpoint's last stage.

@@ -7,6 +7,7 @@ mod consent;
 mod former;
 mod lease;
 mod outputs;
+mod running;
 pub(crate) mod shares;
 mod starts;
 mod tables;
@@ -123,7 +124,7 @@ impl Draft {
         let provenance = provenance_after(job, record, origin.as_ref())?;
         shadow::vet_outputs(job, record, provenance.shadow.as_ref())?;
         // They are looked up again once the state is written, which may take hours.
-        starts::fix(job, &instance, record, &former.afresh, origin.as_ref(), None).await?;
+        starts::fix(job, &instance, record, (&former.afresh, &former.heirs), origin.as_ref(), None).await?;
         let saved_in = origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default();
         Ok(Draft { origin, instance, former, provenance, epoch: record.assignment.epoch.max(saved_in).next() })
     }
@@ -194,11 +195,11 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     let Draft {
         origin,
         instance,
-        former: former::Former { plan: mut former, afresh, mut news, .. },
+        former: former::Former { plan: mut former, afresh, mut news, heirs },
         provenance,
         epoch,
     } = draft;
-    former.starts = starts::fix(job, &instance, record, &afresh, origin.as_ref(), Some(rows)).await?;
+    former.starts = starts::fix(job, &instance, record, (&afresh, &heirs), origin.as_ref(), Some(rows)).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal::from)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
     let saved_models = origin.as_ref().map_or(&[][..], |origin| &origin.models);
@@ -251,9 +252,14 @@ pub fn is_import(plan: &Plan) -> bool {
     plan.name.starts_with(IMPORT_OF)
 }
 
-/// Whether the job has taken no step since an import, so that another may replace that unasked.
+/// Whether the job has taken no step since an import.
 pub fn is_unused_import(record: &Record) -> bool {
     imported_sources(record).is_some()
+}
+
+/// Whether the settings' import would replace an unused one, and take the job no further back than that did.
+fn repeats_unused_import(job: &Job, record: &Record) -> bool {
+    imported_sources(record).is_some_and(|imported| imported == sources(job) || has_never_run(record))
 }
 
 fn has_never_run(record: &Record) -> bool {
@@ -263,7 +269,8 @@ fn has_never_run(record: &Record) -> bool {
 /// Whether the settings ask for no import that is still to be made.
 async fn is_finished(job: &Job, record: &Record) -> Result<bool> {
     // Files that the job's code turned out not to accept may have been mended since.
-    let has_failed = is_unused_import(record) && record.progress.halt.is_some();
+    // Any earlier import is done with, and making it again would take the job back.
+    let has_failed = record.progress.halt.is_some() && repeats_unused_import(job, record);
     Ok(!has_failed && !is_new(job, record).await?)
 }
 

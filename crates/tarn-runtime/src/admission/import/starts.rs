@@ -2,7 +2,7 @@
 //!
 //! The offsets are stored with the import. So no other process needs the setting, and it does nothing to a later version.
 
-use super::is_unused_import;
+use super::{is_unused_import, running};
 use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;
 use crate::settings::StartAt;
@@ -49,7 +49,8 @@ pub(super) fn wanted(job: &Job, stage: &str, stream: &str, heirs: &BTreeSet<Stri
     }))
 }
 
-/// Looks up where each of the `sources` begins. `rows` are those of the import, once they have been read.
+/// Looks up where each of the `sources` begins, and each other that is not among the `heirs` and that the job has read before.
+/// `rows` are those of the import, once they have been read.
 ///
 /// If the job in `record` has failed to take on an import, input has been accepted since. So for the same rows `latest` stays
 /// where it was then. Other rows may or may not have counted that input.
@@ -57,19 +58,27 @@ pub(super) async fn fix(
     job: &Job,
     instance: &Instance,
     record: &Record,
-    sources: &[Afresh],
+    (sources, heirs): (&[Afresh], &BTreeSet<String>),
     origin: Option<&Origin>,
     rows: Option<Rows>,
 ) -> Result<BTreeMap<String, FixedStart>> {
     let mut starts = BTreeMap::new();
+    for (stage, stream) in job.plan.vertices.iter().filter_map(|it| Some((&it.stages[0], it.source.as_ref()?))) {
+        if !heirs.contains(stage) && sources.iter().all(|it| it.stage != *stage) {
+            let start = running::start_of(job, instance, record, (stage, stream), origin).await?;
+            starts.extend(start.map(|start| (stage.clone(), start)));
+        }
+    }
     let has_failed = is_unused_import(record) && record.progress.halt.is_some();
     let earlier = if has_failed { plan_of(record.job_of_checkpoint())?.starts } else { BTreeMap::new() };
     for source @ Afresh { stage, stream, start } in sources {
         let latest_of = (*start == StartingOffsets::Latest).then(|| stream.clone());
+        let as_read = running::origin_of(instance, record, stage, stream).await?;
         let look_up = || async {
             let offsets = Starting::fix(instance, stage, stream, start).await?;
-            let (origin, rows) = (origin_of(instance, source, origin).await?, latest_of.as_ref().and(rows));
-            Ok(FixedStart { origin, offsets, latest_of: latest_of.clone(), rows })
+            let origin = saved_origin(instance, source, origin).await?.or(as_read).unwrap_or_else(rand::random);
+            let rows = latest_of.as_ref().and(rows);
+            Ok(FixedStart { origin, offsets, stream: Some(stream.clone()), latest_of: latest_of.clone(), rows })
         };
         let present = persist("find where an input starts", look_up).await.map_err(Refusal::from)?;
         let wants_previous = latest_of.is_some() && job.settings.start.start_of(stream) == Some(&StartAt::Previous);
@@ -102,13 +111,17 @@ fn has_grown(previous: &FixedStart, present: &FixedStart) -> bool {
 }
 
 /// A message that is read again keeps its call ids. Another stream has the same offsets for other messages, which must not.
-async fn origin_of(instance: &Instance, source: &Afresh, origin: Option<&Origin>) -> tarn_connectors::Result<u32> {
+async fn saved_origin(
+    instance: &Instance,
+    source: &Afresh,
+    origin: Option<&Origin>,
+) -> tarn_connectors::Result<Option<u32>> {
     let Some((origin, saved)) = origin.and_then(|it| Some((it, it.inputs.get(&source.stage)?))) else {
-        return Ok(rand::random());
+        return Ok(None);
     };
     let is_same_stream = match instance.stores.input.identity(&source.stream).await? {
         None => saved.stream_id.is_none() && origin.instance == instance.id,
         id => id == saved.stream_id,
     };
-    Ok(if is_same_stream { saved.generation } else { rand::random() })
+    Ok(is_same_stream.then_some(saved.generation))
 }

@@ -204,18 +204,23 @@ impl Graph {
             return Err(EditError::Invalid("give at least one key, and either some stages or all stages".into()));
         }
         let stages: BTreeSet<&String> = if *all_stages { self.editable().collect() } else { stages.iter().collect() };
-        let mut by_stage = BTreeMap::<_, Vec<_>>::new();
+        let mut by_stage = BTreeMap::from_iter(stages.iter().map(|stage| (*stage, Vec::new())));
         for (place, given) in keys.iter().enumerate() {
-            let mut fits_any = false;
+            let (mut fits_any, mut misfit) = (false, String::new());
             for stage in &stages {
                 match self.read_key(stage, GivenKey { key: given, key_type: key_type.as_deref() }) {
-                    Err(EditError::Invalid(_)) if *all_stages => continue,
+                    Err(EditError::Invalid(why)) if *all_stages => {
+                        misfit = format!(". For instance, {why}");
+                        continue;
+                    }
                     read => by_stage.entry(*stage).or_default().push((place, read?)),
                 }
                 fits_any = true;
             }
             if !fits_any {
-                return Err(EditError::Invalid(format!("no stage has keys like {given}; give the key as JSON")));
+                return Err(EditError::Invalid(format!(
+                    "no stage has keys like {given}; give the key as JSON{misfit}"
+                )));
             }
         }
         let declared = self.declared_collections();
@@ -241,11 +246,10 @@ impl Graph {
 
     fn prepared(&self, stage: &str, given: Vec<(usize, Vec<Reading>)>, action: &Action) -> Prepared {
         let keys = given.iter().flat_map(|(_, readings)| readings).map(|it| it.key.clone()).collect();
-        let vertex = self.vertices.iter().position(|vertex| vertex.stages().any(|name| name == stage));
         let is_erasure = !matches!(action, Action::Set(_));
         let action = postcard::to_stdvec(action).expect("it holds only bytes and numbers");
         Prepared {
-            vertex: VertexId(vertex.expect("each stage has a vertex")),
+            vertex: self.vertex_with(stage),
             is_broadcast: self.replicas.contains_key(stage),
             owner_of: |key| key,
             change: Change { stage: stage.to_owned(), keys, action, is_erasure },
@@ -253,6 +257,26 @@ impl Graph {
             given,
             setting_words: Default::default(),
         }
+    }
+
+    fn vertex_with(&self, stage: &str) -> VertexId {
+        let vertex = self.vertices.iter().position(|vertex| vertex.stages().any(|name| name == stage));
+        VertexId(vertex.expect("each stage has a vertex"))
+    }
+
+    /// The readings that the stage could have, each once and as it would have them.
+    fn respell(&self, stage: &str, readings: Vec<Reading>) -> Result<Vec<Reading>, String> {
+        let Some(respell) = &self.vertices[self.vertex_with(stage).0].respell else { return Ok(readings) };
+        let (mut fitting, mut refusal) = (Vec::<Reading>::new(), String::new());
+        for reading in readings {
+            let shown = reading.json.to_string();
+            match respell(reading) {
+                Ok(it) if fitting.iter().any(|other| other.key == it.key) => {}
+                Ok(it) => fitting.push(it),
+                Err(why) => refusal = format!("{shown} is no key of stage {stage:?}: {why}"),
+            }
+        }
+        if fitting.is_empty() { Err(refusal) } else { Ok(fitting) }
     }
 
     /// A lookup has keys too, but only records that are on their way.
@@ -275,7 +299,7 @@ impl Graph {
             None => keys.read(None, stage, given),
             interpreter => keys.read(interpreter, stage, given).and_then(|all| all.into_iter().map(adopt).collect()),
         };
-        let readings = readings.map_err(EditError::Invalid)?;
+        let readings = readings.and_then(|it| self.respell(stage, it)).map_err(EditError::Invalid)?;
         let Some(Entries { locate, .. }) = entries else { return Ok(readings) };
         let located = |it: Reading| Some(Reading { key: blame(stage, || locate(&it.key)).ok()??, ..it });
         let addresses = Vec::from_iter(readings.into_iter().filter_map(located));

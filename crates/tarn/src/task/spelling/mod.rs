@@ -12,6 +12,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::any::{TypeId, type_name};
+use std::sync::Arc;
 use tarn_plan::query::{GivenKey, Reading};
 
 /// Some readings, the usual one first, or why there are none.
@@ -19,6 +20,17 @@ pub(crate) type Readings = Result<Vec<Reading>, String>;
 
 /// Gives a stored key as `tarn state` takes it.
 pub(crate) type SpellKey = fn(&[u8]) -> Option<String>;
+
+/// Turns a reading into the key that the job would have made of it, or says why the job makes none like it.
+pub(crate) type Respell = Arc<dyn Fn(Reading) -> Result<Reading, String> + Send + Sync>;
+
+pub(crate) fn respelling<K: Data>(respell: impl Fn(K) -> Result<K, String> + Send + Sync + 'static) -> Respell {
+    Arc::new(move |reading| {
+        let (key, mut bytes) = (respell(decode_key(&reading.key).map_err(|_| "it cannot be decoded")?)?, Vec::new());
+        encode_key(&key, &mut bytes).map_err(|_| "it cannot be encoded")?;
+        Ok(Reading { json: json_of(&key, &bytes), key: bytes, ..reading })
+    })
+}
 
 /// The type of text whose quotes are a part of it.
 const VERBATIM: &str = "verbatim";

@@ -1,0 +1,95 @@
+"""Open ways to lose data, and open holes; see docs/known-issues.md."""
+
+import os
+import pickle
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+import tarn
+from known_issues import expect, known_issue, launch, running, settled, stop
+
+COUNTS = """
+class Total(tarn.State):
+    count: int = 0
+
+def count(_: int, total: Total) -> int:
+    total.count += 1
+    return total.count
+
+job = tarn.Job("payments")
+job.source("cards", int).key_by(lambda it: it).process(count, name="card").sink("of-cards")
+job.source("terminals", int).key_by(lambda it: it).process(count, name="terminal").sink("of-terminals")
+"""
+
+
+@known_issue("erase-all")
+def test_erasing_a_card_from_all_stages_spares_a_terminal_with_its_number_or_asks(tmp_path: Path) -> None:
+    with launch(tmp_path, COUNTS) as job:
+        job.await_protection()
+        for stream in "cards", "terminals":
+            job.send(stream, 4000)
+            job.values(f"of-{stream}", 1)
+        subprocess.run(["tarn", "erase", "--key=4000", "--all-stages", "--state-only"], env=job.variables)
+        job.send("terminals", 4000)
+        expect(job.values("of-terminals", 2), [1, 2], symptom=[1, 1])
+
+
+@known_issue("short-reject")
+def test_a_large_reject_is_written_whole_where_its_stream_would_take_that() -> None:
+    job = tarn.Job("rejects")
+    numbers, rejects = job.source_with_rejects("in", int)
+    numbers.sink("out")
+    rejects.sink("rejects", tarn.WithMetadata(tarn.Raw()))
+    with running(job) as run:
+        run.send("in", b"y" * 2_000_000)
+        [reject] = run.take_messages("rejects")
+        expect(len(reject.value or b""), 2_000_000, symptom=256 << 10)
+
+
+@pytest.mark.parametrize(
+    "stores",
+    [pytest.param(1, marks=known_issue("damage-unseen")), pytest.param(2, marks=known_issue("one-store-lost"))],
+)
+def test_a_job_outlasts_the_loss_of_its_disks_after_harm_to_one_store(tmp_path: Path, stores: int) -> None:
+    folders = [tmp_path / f"store-{number}" for number in range(stores)]
+    flag = "--checkpoints=" + ",".join(map(str, folders))
+    with launch(tmp_path, COUNTS, flag) as job:
+        job.await_protection()
+        job.send("cards", *(it * 7919**3 for it in range(5000)))
+        job.values("of-cards", 5000)
+        stop(job)
+    for path in folders[-1].glob("*/*/parts/*" if stores > 1 else "*/*/files/*/*"):
+        path.write_bytes(path.read_bytes()[::-1])
+    for disk in tmp_path.glob("tarn-data/worker-?"):
+        shutil.rmtree(disk)
+    with launch(tmp_path, COUNTS, flag) as job:
+        why = settled(job)
+        expect("lost" if "cannot restore" in why else why, "", symptom="lost")
+
+
+class Folder:
+    """A pickle of this makes a folder when it is loaded."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def __reduce__(self) -> tuple[object, tuple[str, int, bool]]:
+        return os.makedirs, (str(self.path), 0o700, True)
+
+
+@known_issue("model-runs-code")
+def test_setting_a_pickled_model_runs_no_code_of_its_senders(tmp_path: Path) -> None:
+    code = """
+import pickle
+
+job = tarn.Job("scores")
+model = job.model("first.pkl", lambda path: pickle.loads(path.read_bytes()), name="score")
+job.source("in", int).map(lambda it: str(model.value), name="judge").sink("out")"""
+    (tmp_path / "first.pkl").write_bytes(pickle.dumps(1))
+    (tmp_path / "second.pkl").write_bytes(pickle.dumps(Folder(tmp_path / "made")))
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        subprocess.run(["tarn", "model", "set", "score", tmp_path / "second.pkl"], env=job.variables)
+        expect((tmp_path / "made").exists(), False, symptom=True)
