@@ -70,6 +70,12 @@ def test_a_recovery_keeps_no_key_that_its_failure_has_quoted(tmp_path: Path) -> 
         assert waiver["error"].startswith("a stage failed") and CARD not in str(waiver)
 
 
+def has_remover(pid: int) -> bool:
+    """Until a child runs its own program, it may still be in its parent's process group. No state is written before then."""
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return any("remove-after-input" in Path(f"/proc/{it}/cmdline").read_text() for it in children)
+
+
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_an_interrupted_savepoint_leaves_no_temporary_folder(tmp_path: Path, ending: signal.Signals) -> None:
     (scratch := tmp_path / "scratch").mkdir()
@@ -84,8 +90,7 @@ def test_an_interrupted_savepoint_leaves_no_temporary_folder(tmp_path: Path, end
             os.kill(pid, signal.SIGSTOP)
         command = subprocess.Popen(words, env=variables, start_new_session=True)
         try:
-            children = Path(f"/proc/{command.pid}/task/{command.pid}/children")
-            wait_for(lambda: list(scratch.iterdir()) and children.read_text())
+            wait_for(lambda: has_remover(command.pid))
             [folder] = scratch.iterdir()
             (folder / "state").write_text(CARD)
         finally:

@@ -88,6 +88,11 @@ def list_after(job: Launcher, word: str) -> list[str]:
     return next((it for it in lists if word in it), [])
 
 
+def list_ending_with(job: Launcher, word: str) -> list[str]:
+    job.send("refunds", word)
+    return wait_for(lambda: it if (it := job.values("refunded", 1)[-1])[-1] == word else None)
+
+
 def test_going_back_keeps_the_start_and_the_keys_of_a_source_that_the_savepoint_lacks(tmp_path: Path) -> None:
     with launch(tmp_path, CHARGES) as job:
         job.await_protection()
@@ -103,9 +108,7 @@ def test_going_back_keeps_the_start_and_the_keys_of_a_source_that_the_savepoint_
     for savepoint, words in ("monday", set()), ("sunday", {"monday"}):
         with launch(tmp_path, REFUNDS, f"--from={savepoint}", "--yes") as job:
             job.await_protection()
-            job.send("refunds", savepoint)
-            last = wait_for(lambda it=savepoint: (all := job.values("refunded", 1))[-1][-1] == it and all[-1])
-            assert set(last) == {"early", "once", savepoint, *words}
+            assert set(list_ending_with(job, savepoint)) == {"early", "once", savepoint, *words}
             stop(job)
     calls = [json.loads(line) for line in (tmp_path / "bank").read_text().splitlines()]
     keys = [key for what, key in calls if what == "once"]
