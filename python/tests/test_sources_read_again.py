@@ -90,7 +90,8 @@ def list_after(job: Launcher, word: str) -> list[str]:
 
 def list_ending_with(job: Launcher, word: str) -> list[str]:
     job.send("refunds", word)
-    return wait_for(lambda: it if (it := job.values("refunded", 1)[-1])[-1] == word else None)
+    found: list[str] = wait_for(lambda: it if (it := job.values("refunded", 1)[-1])[-1] == word else None)
+    return found
 
 
 def test_going_back_keeps_the_start_and_the_keys_of_a_source_that_the_savepoint_lacks(tmp_path: Path) -> None:
