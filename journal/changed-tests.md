@@ -812,3 +812,9 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_a_query_can_make_a_stages_history` | Stricter. It had pinned a wrong value |
 | `test_an_upgrade_that_could_run_the_old_script_is_refused` | It asks for a refusal where there was a remedy, but only of a launcher from before format 24. That of 519d9e4a has 25 |
 | `seeds.rs`, the tests that read a `Halt`, the proxy in `late.rs`, and `scattered_files_are_restored_…` | As strict or stricter |
+
+## Backfills
+
+| test | change | why |
+| --- | --- | --- |
+| The oracle's `in_a_backfill` | Its three exclusions are gone. A backfill that is refused for a lookup must pass with a stub. A record must meet exactly the table's row of its own time | Stricter. The live reference meets a table one lag later, which is not what a backfill promises |

@@ -41,5 +41,7 @@ The first design went by the plans alone, and a plan says what a feature is mean
 The finder proposed to note the clock whenever a history grows, which needs no traces. But a job whose records are old, as in a catch-up, would then have had only `None` after a mere rise of `lag`, though it had dropped nothing that mattered.
 To find a key's traces means looking at all its buckets, so punctual records do that only for one longest range after a history has grown or been imported. The time of that is stored as that of a feature with no name, so the format stays.
 
+A stage that goes by the clock does note every growth, since [its idle keys leave no trace](bugs/tools-503-a-longer-lag-counted-as-history.md).
+
 `python/tests/test_filling_histories.py` draws series of such upgrades. Four of its eight seeds failed before.
 A full import into a stage that is already filling still gives `None` until the range has passed, since the note outlives the rows.

@@ -37,8 +37,17 @@ def of(getter: Any) -> str:
     return words[0] if len(words) == 1 else "a function of " + " ".join(words)
 
 
-def checksum(*getters: Any) -> str | None:
-    """Of the code of those that are functions, and of the job's own functions that they name."""
+def checksums(*getters: Any) -> tuple[str, str] | None:
+    """Plans of stored format 28 have only the first, so its words must stay as they are."""
+    coarse, fine = checksum(*getters), checksum(*getters, is_fine=True)
+    return (coarse, fine) if coarse and fine else None
+
+
+def checksum(*getters: Any, is_fine: bool = False) -> str | None:
+    """Of the code of those that are functions, and of the job's own functions that they name.
+
+    If it `is_fine`, it also covers the role of each part of that code, and the named constants that are not plain numbers.
+    """
     seen: list[FunctionType] = []
 
     def code_of(getter: Any) -> Iterator[str]:
@@ -46,7 +55,10 @@ def checksum(*getters: Any) -> str | None:
         if function and function not in seen and (source := _find_source(function.__code__)):
             seen.append(function)
             is_helper = function not in map(_function_in, getters)
-            yield from _of_function(function, source, lambda it: code_of(it) if _is_the_jobs(it) else (), is_helper)
+            yield from _of_function(function, source, code_of_helper, is_helper, is_fine)
+
+    def code_of_helper(value: Any) -> Iterable[str]:
+        return code_of(value) if _is_the_jobs(value) else ()
 
     text = " ".join(word for getter in getters for word in code_of(getter))
     return hashlib.sha256(text.encode()).hexdigest()[:12] if text else None
@@ -101,6 +113,7 @@ def _of_function(
     source: ast.Lambda | ast.FunctionDef,
     code_of: Callable[[Any], Iterable[str]] | None = None,
     is_helper: bool = False,
+    is_fine: bool = False,
 ) -> Iterator[str]:
     """With `code_of`, which spells out a value that it names, the words also show its structure."""
     names = [it for it in ast.walk(source) if isinstance(it, ast.Name) and not isinstance(it.ctx, ast.Load)]
@@ -112,7 +125,8 @@ def _of_function(
         own.add(name)
         values[name] = None if cell == CellType() else cell.cell_contents
 
-    nodes: list[ast.AST | None] = list(_body(source))
+    is_spelt = _numbers.is_constant if is_fine else _numbers.is_number
+    nodes: list[ast.AST | str | None] = list(_body(source))
     variables: dict[str, int] = {}
     while nodes:
         match node := nodes.pop():
@@ -121,11 +135,13 @@ def _of_function(
             case ast.Name(name) if type(number := values.get(name)) in (int, float) and name not in ("inf", "nan"):
                 # A helper's may differ between processes, as a process id in a log line does, so it goes by the source.
                 if is_helper:
-                    yield from _numbers.of_variable(function, source, name, number)
+                    yield from _numbers.of_variable(function, source, name, number, is_spelt)
                 else:
                     nodes.append(ast.parse(repr(number)))
-            case ast.Attribute(ast.Name(name), field) if code_of and _numbers.is_in(values.get(name), field):
-                yield from _numbers.of_attribute(values[name], field)
+            case ast.Name(name) if is_fine and is_spelt(constant := values.get(name)):
+                yield from _numbers.of_variable(function, source, name, constant, is_spelt)
+            case ast.Attribute(ast.Name(name), field) if code_of and _numbers.is_in(values.get(name), field, is_spelt):
+                yield from _numbers.of_attribute(values[name], field, is_spelt)
             case ast.Name(name) if code_of and (code := list(code_of(values.get(name)))):
                 yield from ["(", *code, ")"]
             case ast.Name(name) if name not in own:
@@ -153,4 +169,16 @@ def _of_function(
             case ast.AST():
                 if code_of and isinstance(node, ast.expr | ast.stmt) and not isinstance(node, ast.Expr | ast.Return):
                     yield type(node).__name__
-                nodes.extend(ast.iter_child_nodes(node))
+                has_roles = is_fine and not isinstance(node, ast.Expr | ast.Return | ast.Module)
+                nodes.extend(_parts_with_roles(node) if has_roles else ast.iter_child_nodes(node))
+            case str(role):
+                yield role
+
+
+def _parts_with_roles(node: ast.AST) -> Iterator[ast.AST | str]:
+    """A field that is empty has no words, since a later Python may add one."""
+    for role, value in ast.iter_fields(node):
+        if parts := [it for it in (value if isinstance(value, list) else [value]) if isinstance(it, ast.AST)]:
+            yield "]"
+            yield from parts
+            yield f"{role}["

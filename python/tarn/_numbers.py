@@ -1,15 +1,36 @@
-"""Spells out a named number as the job's source defines it, which is the same in every process though its value may not be."""
+"""Spells out a named constant as the job's source defines it, which is the same in every process though its value may not be."""
 
 import ast
+import datetime
+import enum
 import functools
 import importlib.util
 import linecache
+import numbers
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
 SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
+SCALARS = (numbers.Number, str, bytes, enum.Enum, datetime.date, datetime.time, datetime.timedelta)
+
+# Says which values are spelt out. Any other has only its name.
+Choice = Callable[[object], bool]
+
+
+def is_number(value: object) -> bool:
+    return type(value) in (int, float)
+
+
+def is_constant(value: object) -> bool:
+    return all(map(is_constant, value)) if isinstance(value, tuple | frozenset) else isinstance(value, SCALARS)
+
+
+def _of_value(value: object) -> str:
+    if isinstance(value, tuple | frozenset):
+        return str((list if isinstance(value, tuple) else sorted)(map(_of_value, value)))
+    return str(value)
 
 
 def parsed(file: str) -> ast.Module:
@@ -27,17 +48,19 @@ def is_the_jobs(module: str, file: str) -> bool:
     return module.partition(".")[0] not in sys.stdlib_module_names and "-packages/" not in file
 
 
-def is_in(holder: object, name: str) -> bool:
-    """Whether it is a module or a class of the job's, and has a number of that name."""
-    if not isinstance(holder, ModuleType | type) or type(vars(holder).get(name)) not in (int, float):
+def is_in(holder: object, name: str, is_spelt: Choice) -> bool:
+    """Whether it is a module or a class of the job's, and has such a value of that name."""
+    if not isinstance(holder, ModuleType | type) or not is_spelt(vars(holder).get(name)):
         return False
     module = holder if isinstance(holder, ModuleType) else sys.modules.get(holder.__module__)
     return module is not None and is_the_jobs(module.__name__, getattr(module, "__file__", None) or "")
 
 
-def of_variable(function: FunctionType, source: ast.Lambda | ast.FunctionDef, name: str, value: object) -> list[str]:
-    """For a number that a function names."""
-    speller, given = _Speller(function.__globals__, set()), source.args
+def of_variable(
+    function: FunctionType, source: ast.Lambda | ast.FunctionDef, name: str, value: object, is_spelt: Choice
+) -> list[str]:
+    """For a constant that a function names."""
+    speller, given = _Speller(function.__globals__, set(), is_spelt), source.args
     defaults = [*zip(reversed(given.posonlyargs + given.args), reversed(given.defaults), strict=False)]
     for parameter, default in [*defaults, *zip(given.kwonlyargs, given.kw_defaults, strict=True)]:
         if parameter.arg == name and default:
@@ -49,24 +72,25 @@ def of_variable(function: FunctionType, source: ast.Lambda | ast.FunctionDef, na
         if (words := speller.variable(scope, name)) != [name]:
             return words
     # The function that made this one was given it.
-    return [repr(value)]
+    return [_of_value(value)]
 
 
-def of_attribute(holder: ModuleType | type, name: str) -> list[str]:
-    return _Speller({}, set()).attribute(holder, name)
+def of_attribute(holder: ModuleType | type, name: str, is_spelt: Choice) -> list[str]:
+    return _Speller({}, set(), is_spelt).attribute(holder, name)
 
 
 class _Speller:
     """Within one module, which has these `variables`. What is `under_way` is not spelt out within itself."""
 
-    def __init__(self, variables: dict[str, Any], under_way: set[tuple[str, int, str]]) -> None:
+    def __init__(self, variables: dict[str, Any], under_way: set[tuple[str, int, str]], is_spelt: Choice) -> None:
+        self._is_spelt = is_spelt
         self._variables, self._under_way, self._file = variables, under_way, variables.get("__file__") or ""
         has_source = self._file.endswith(".py") and is_the_jobs(variables["__name__"], self._file)
         self.module = parsed(self._file) if has_source else _parse("")
 
     def attribute(self, holder: ModuleType | type, name: str) -> list[str]:
         module = holder if isinstance(holder, ModuleType) else sys.modules.get(holder.__module__)
-        other = _Speller(vars(module) if module else {}, self._under_way)
+        other = _Speller(vars(module) if module else {}, self._under_way, self._is_spelt)
         classes = (it for it in ast.walk(other.module) if isinstance(it, ast.ClassDef) and it.name == holder.__name__)
         return other.variable(other.module if holder is module else next(classes, other.module), name)
 
@@ -89,7 +113,7 @@ class _Speller:
                 for alias in (it for it in node.names if name == (it.asname or it.name) or it.name == "*"):
                     path, package = "." * node.level + (node.module or ""), self._variables.get("__package__")
                     module = sys.modules.get(importlib.util.resolve_name(path, package) if package else path)
-                    if module and is_in(module, original := name if alias.name == "*" else alias.name):
+                    if module and is_in(module, original := name if alias.name == "*" else alias.name, self._is_spelt):
                         yield from self.attribute(module, original)
             elif not isinstance(node, SCOPES):
                 yield from self._assigned(node, name)
@@ -99,9 +123,8 @@ class _Speller:
             case ast.Constant(constant):
                 yield ascii(constant)
             case ast.Name(name):
-                is_number = type(self._variables.get(name)) in (int, float)
-                yield from self.variable(self.module, name) if is_number else [name]
-            case ast.Attribute(ast.Name(name), field) if is_in(self._variables.get(name), field):
+                yield from self.variable(self.module, name) if self._is_spelt(self._variables.get(name)) else [name]
+            case ast.Attribute(ast.Name(name), field) if is_in(self._variables.get(name), field, self._is_spelt):
                 yield from self.attribute(self._variables[name], field)
             case _ if not isinstance(node, ast.expr_context):
                 yield getattr(node, "attr", type(node).__name__)

@@ -125,7 +125,7 @@ def _describe(
                 for it in (ranges if isinstance(ranges, Sequence) and not isinstance(ranges, str) else [ranges])
             ],
             "meaning": " ".join(parts) if feature.meaning is None else feature.meaning,
-            "code": _meanings.checksum(value, where) if feature.meaning is None else None,
+            "code": _meanings.checksums(value, where) if feature.meaning is None else None,
         }
 
     return [describe(name, feature) for name, feature in features.items()]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import duckdb
 import pytest
-from known_issues import script
+from known_issues import expect, known_issue, script
 from support import PROGRAMS
 
 START_US, MINUTE_US = 1_700_000_000_000_000, 60_000_000
@@ -53,6 +53,14 @@ WAITS = {
     "service": "join(ask())",
     "some sorted": "join(sort().filter(lambda _: False).union(payments))",
 }
+LEFT_JOINED = """
+labels = payments.left_interval_join(payments.filter(lambda _: True), before=0, after=0, name="label")[0]
+labels = labels.map(lambda it: it.left)
+"""
+COUNTED = """
+counts = {}.features(dict(n=tarn.Count()), over=["1h"], name="count")
+counts.filter(lambda it: it.record.number == 2).map(lambda it: dict(row=it.features["n_1h"])).sink("rows")
+"""
 
 
 def row_that_was_met(folder: Path, code: str, *more: str) -> int | str:
@@ -97,6 +105,47 @@ def test_a_join_of_records_that_have_waited_is_refused_unless_it_may_be_inexact(
     table = "payments" if wait == "own table" else "limits"
     assert f"--inexact-join {table}" in str(row_that_was_met(tmp_path, WAITS[wait]))
     assert row_that_was_met(tmp_path, WAITS[wait], f"--inexact-join={table}") in range(-1, 10)
+
+
+def test_a_join_of_a_left_joins_results_is_refused_unless_they_are_sorted(tmp_path: Path) -> None:
+    assert "some for longer than others" in str(row_that_was_met(tmp_path, LEFT_JOINED + "join(labels)"))
+    assert row_that_was_met(tmp_path, LEFT_JOINED + "join(labels.sort_by_time(name='sort')[0])") == 2
+
+
+@pytest.mark.parametrize(
+    ("records", "flags"),
+    [
+        ("ask()", []),
+        ("ask().key_by(lambda _: 1)", ["--stub=ask=0"]),
+        ("ask().key_by(lambda _: 1).sort_by_time(name='sort')[0]", []),
+        ("ask().sort_by_time(name='sort')[0].key_by(lambda _: 1)", []),
+    ],
+)
+def test_features_may_follow_a_lookup_that_keeps_their_order(tmp_path: Path, records: str, flags: list[str]) -> None:
+    assert row_that_was_met(tmp_path, COUNTED.format(records), *flags) == 3
+
+
+def test_features_of_another_key_behind_a_real_service_are_refused(tmp_path: Path) -> None:
+    assert "Give --stub ask=JSON" in str(row_that_was_met(tmp_path, COUNTED.format("ask().key_by(lambda _: 1)")))
+
+
+CLOCKED = """
+def minutes(payment, _: None, cx: tarn.Context):
+    if payment.number == 2:
+        return dict(row=(cx.now_us() - payment.at_us) // 60_000_000)
+payments.sink("out")
+payments = job.source("prompt", Row, time="at_us", lag=60).key_by(lambda _: 0)
+ask().key_by(lambda _: 1).sort_by_time(name="sort")[0].process(minutes).sink("rows")
+"""
+
+
+def test_the_clock_behind_a_sort_shows_the_records_time_plus_the_lag(tmp_path: Path) -> None:
+    assert row_that_was_met(tmp_path, CLOCKED, "--input=prompt=payments.jsonl", "--stub=ask=0") == 1
+
+
+@known_issue("the clock behind a service")
+def test_it_does_behind_a_real_service_too(tmp_path: Path) -> None:
+    expect(row_that_was_met(tmp_path, CLOCKED, "--input=prompt=payments.jsonl"), 1, symptom=7)
 
 
 def test_records_with_no_times_do_not_meet_a_table_whose_source_has_them(tmp_path: Path) -> None:

@@ -59,3 +59,29 @@ def test_a_number_that_a_helper_names_counts(code: str, tmp_path: Path, monkeypa
         return found
 
     assert checksum(tmp_path / "a", 3) == checksum(tmp_path / "b", 3) != checksum(tmp_path / "c", 4)
+
+
+@pytest.mark.parametrize(
+    ("code", "old", "new"),
+    [
+        ("from decimal import Decimal\nLARGE = Decimal('{0}')\ndef amount(it): return it > LARGE", "100.00", "500.00"),
+        ("from datetime import timedelta\nAGE = timedelta({0})\ndef amount(it): return it > AGE", "1", "2"),
+        ("HOME = frozenset({{'DK', '{0}'}})\ndef amount(it): return it in HOME", "SE", "NO"),
+        ("class Home:\n    CODE = '{0}'\ndef amount(it): return it == Home.CODE", "SE", "NO"),
+        ("def equal(code): return lambda it: it == code\namount = equal('{0}')", "SE", "NO"),
+        ("def amount(it): return it[{0}]", ":6", "6:"),
+        ("def amount(it):\n    if it:\n        it += 1\n{0}    it *= 2\n    return it", "", "    "),
+    ],
+)
+def test_any_constant_and_the_role_of_each_part_count(
+    code: str, old: str, new: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def checksums(folder: Path, part: str) -> tuple[str, str] | None:
+        folder.mkdir()
+        (folder / "scaling.py").write_text(code.format(part))
+        monkeypatch.syspath_prepend(folder)
+        found = _meanings.checksums(importlib.import_module("scaling").amount)
+        del sys.modules["scaling"]
+        return found
+
+    assert checksums(tmp_path / "a", old) == checksums(tmp_path / "b", old) != checksums(tmp_path / "c", new)

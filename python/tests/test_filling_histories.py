@@ -54,3 +54,40 @@ def test_under_unknown_no_count_lacks_a_record_whatever_was_chosen_or_kept_befor
                         assert count <= sum(start_us - slack_us <= it <= at_us for it in sent)
                         known += 1
     assert known > 0
+
+
+@pytest.mark.parametrize(("choice", "expected"), [("partial", [1, 2]), ("unknown", [None, None])])
+def test_a_feature_that_is_removed_and_added_again_starts_empty_for_a_key_that_was_quiet(
+    choice: str, expected: list[int | None]
+) -> None:
+    with TestRun(counting({"a": 10, "b": 10}, 10, choice), parallelism=2) as run:
+        run.send("in", *[int(run.now.timestamp()) * 10**6] * 2)
+        run.take("out")
+        for hours in {"a": 10}, {"a": 10, "b": 10}:
+            run.advance(60)
+            run.restart_as(functools.partial(counting, hours, 10, choice))
+            run.step()
+        run.send("in", *[int(run.now.timestamp()) * 10**6] * 2)
+        assert run.take("out") == [{"a": 3, "b": expected[0]}, {"a": 4, "b": expected[1]}]
+
+
+def by_arrival(over: str, lag: int) -> tarn.Job:
+    job = tarn.Job("cards")
+    keyed = job.source("in", int).key_by(lambda _: "a")
+    answers = keyed.features({"n": tarn.Count()}, over=[over], name="card", lag=lag, while_filling="unknown")
+    answers.map(lambda it: list(it.features.values())).sink("out")
+    return job
+
+
+def test_a_longer_lag_brings_back_no_key_that_was_removed_as_idle() -> None:
+    with TestRun(by_arrival("2s", 0)) as run:
+        run.send("in", 1)
+        assert run.take("out") == [[1]]
+        run.advance(60)
+        for over in "2s", "10m":
+            run.step()
+            run.restart_as(functools.partial(by_arrival, over, 3600))
+        for wait_s, count in (0, None), (599, 2):
+            run.advance(wait_s)
+            run.send("in", 1)
+            assert run.take("out") == [[count]]

@@ -10,7 +10,8 @@ use crate::{Order, Progress};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
 use tarn::backfill::refusal_of_time;
 use tarn::backfill::wire::{
     Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, Trial, entries,
@@ -18,12 +19,16 @@ use tarn::backfill::wire::{
 
 /// For a source that is not timed, as a timed one has it by default.
 const AHEAD_MAX_US: u64 = 3600 * 1_000_000;
+/// So many of the latest rows may have wrong dates, and do no harm.
+pub(crate) const MISTAKEN_ROWS_MAX: usize = 7;
 
 pub(crate) struct Feed {
     pub source: Source,
     pub row_count: u64,
     /// The latest time of a row that is not from the far future.
     pub latest_us: u64,
+    /// The same, but before the last few rows if those lie so far beyond the rest that a live source would not have believed them.
+    pub end_us: u64,
     /// Whether its rows have times that the job's clock follows.
     pub has_times: bool,
     spool: Spool,
@@ -49,10 +54,29 @@ struct Loading<'a> {
 struct Found {
     runs: Vec<Run>,
     row_count: u64,
-    latest_us: u64,
+    latest: Latest,
     fields: Fields,
     /// Many files may have the same columns.
     warnings: BTreeSet<String>,
+}
+
+/// The times of the latest rows that are not from the far future.
+#[derive(Default)]
+struct Latest(BinaryHeap<Reverse<u64>>);
+
+impl Latest {
+    fn add(&mut self, time_us: u64) {
+        self.0.push(Reverse(time_us));
+        if self.0.len() > MISTAKEN_ROWS_MAX + 1 {
+            self.0.pop();
+        }
+    }
+
+    /// The last before any gap of over `gap_us`.
+    fn before_gap_us(&self, gap_us: u64) -> u64 {
+        let rising_us = self.0.clone().into_sorted_vec().into_iter().rev().map(|Reverse(time_us)| time_us);
+        rising_us.reduce(|end_us, next_us| if next_us - end_us <= gap_us { next_us } else { end_us }).unwrap_or(0)
+    }
 }
 
 impl Feed {
@@ -66,7 +90,8 @@ impl Feed {
     ) -> Result<Feed> {
         let (spool, time) = (Spool::new()?, order.time_of(source));
         let has_times = order.replays_by_time(source, &workers.profile)?;
-        let future_us = now_us + source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
+        let ahead_max_us = source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
+        let future_us = now_us + ahead_max_us;
         let may_run_ahead = source.timing.is_some_and(|timing| timing.ahead_max_us > now_us);
         let has_boundary = order.has_boundary(source);
         ensure!(
@@ -94,7 +119,8 @@ impl Feed {
             progress,
             found: Mutex::default(),
         };
-        let Found { runs, row_count, latest_us, fields, .. } = loading.run(workers)?;
+        let Found { runs, row_count, latest, fields, .. } = loading.run(workers)?;
+        let (latest_us, end_us) = (latest.before_gap_us(u64::MAX), latest.before_gap_us(ahead_max_us));
         if has_boundary && row_count > KNOWN_ROWS_MAX && order.until_us.is_none() {
             progress.note(&format!(
                 "the live job will know only the last {KNOWN_ROWS_MAX} rows of stream {:?}, and cannot take a record from \
@@ -123,7 +149,7 @@ impl Feed {
             };
             Counted::new(edge, matching, row_count)
         });
-        let feed = Feed { source: source.clone(), row_count, latest_us, has_times, spool, rows, counted };
+        let feed = Feed { source: source.clone(), row_count, latest_us, end_us, has_times, spool, rows, counted };
         feed.check_times(now_us).map(|()| feed)
     }
 
@@ -246,7 +272,7 @@ impl Loading<'_> {
         let (examined, fields) = answer.and_then(check).map_err(|(index, reason)| {
             anyhow!("{}{} {reason}", chunk.place_of(index), if reason.starts_with("field ") { "," } else { ":" })
         })?;
-        let (mut row_count, mut latest_us) = (0, 0);
+        let (mut row_count, mut latest) = (0, Latest::default());
         for ((number, (place, row)), Examined { time_us, identity, likeness }) in
             (chunk.rows_before..).zip(entries(&chunk.rows)).zip(examined)
         {
@@ -256,11 +282,14 @@ impl Loading<'_> {
             // Between files, records of one time go by their contents, so that the files' order makes no difference.
             unsorted.push((time_us, [if self.has_times { place.serial } else { number }, identity, likeness]), row);
             row_count += 1;
-            latest_us = if time_us <= self.future_us { latest_us.max(time_us) } else { latest_us };
+            if time_us <= self.future_us {
+                latest.add(time_us);
+            }
         }
         let found = &mut *self.found.lock();
         found.fields.add(fields);
-        (found.row_count, found.latest_us) = (found.row_count + row_count, found.latest_us.max(latest_us));
+        found.row_count += row_count;
+        latest.0.into_iter().for_each(|Reverse(time_us)| found.latest.add(time_us));
         Ok(())
     }
 }

@@ -59,7 +59,7 @@ pub fn run(order: &Order, job: &dyn Fn() -> Command, progress: &dyn Progress) ->
     let draft = order.save.as_deref().map(Draft::new).transpose()?;
     let dir = tempfile::Builder::new().prefix("tarn-backfill-").tempdir();
     let dir = dir.context("cannot make a temporary folder; set TMPDIR to a folder with room")?;
-    let workers = Workers::start(order, job, dir.path(), progress)?;
+    let workers = Workers::start(order, job, dir.path(), now_us, progress)?;
     let mut outputs = Outputs::new(order, &workers)?;
     draft.iter().try_for_each(|draft| draft.begin().and_then(|()| draft.abandon()))?;
 

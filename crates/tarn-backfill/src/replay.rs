@@ -1,6 +1,6 @@
 //! Plays the sources' rows to the job in the order of their times, with the clock and the watermarks that go with them.
 
-use crate::feed::Feed;
+use crate::feed::{Feed, MISTAKEN_ROWS_MAX};
 use crate::output::Outputs;
 use crate::rounds::{Rounds, SourceRows};
 use crate::workers::Workers;
@@ -13,8 +13,6 @@ use tarn_protocol::Watermark;
 
 const ROUND_ROWS_MAX: u64 = 16_384;
 const ROUND_BYTES_MAX: usize = 4 << 20;
-/// The read mark stays this many rows behind the clock, so that a few mistyped dates make no stage forget the rest.
-const MISTAKEN_ROWS_MAX: usize = 7;
 
 struct Replay<'a> {
     feeds: &'a mut [Feed],
@@ -22,15 +20,15 @@ struct Replay<'a> {
     /// The real time, which the job's clock never passes.
     now_us: u64,
     moment: Moment,
-    /// The time of the rows of that moment, which unlike the clock may go back when another source's turn comes.
-    moment_us: u64,
-    /// Whether those rows are changes to tables. They share no moment with records, which would leave their order open.
+    /// The turn of that moment.
+    moment_turn: u8,
+    /// Whether its rows are changes to tables. They share no moment with records, which would leave their order open.
     moment_has_changes: bool,
     /// The latest time of any row that is not a table's.
     records_end_us: u64,
     /// The latest time of any row so far, but for those from the far future.
     reached_us: u64,
-    /// The read mark, and then the clock at each later row.
+    /// The read mark, and then the clock at each later row. So a few mistyped dates make no stage forget the rest.
     marks_us: VecDeque<u64>,
     /// For each feed, the time of the last row that it has given.
     given_us: Vec<u64>,
@@ -57,7 +55,7 @@ pub(crate) fn run(
         order,
         now_us,
         moment,
-        moment_us: 0,
+        moment_turn: 0,
         moment_has_changes: false,
         records_end_us,
         reached_us: 0,
@@ -69,17 +67,17 @@ pub(crate) fn run(
         rounds.push(rows, replay.moment, replay.feeds.iter().map(|feed| replay.watermark_of(feed)))?;
         progress.advance(count);
     }
+    // An earlier turn may have gone further than the last.
+    replay.moment.time_us = replay.moment.time_us.max(replay.reached_us);
+    replay.moment.serial += 1;
+    rounds.push(Vec::new(), replay.moment, replay.feeds.iter().map(|feed| replay.watermark_of(feed)))?;
     if order.save.is_none() {
-        // Timers may set others until the last record has left its sort.
-        let last_us = replay.moment_us.max(replay.reached_us) + 1;
-        for time_us in [last_us, END_US] {
-            let ended = |feed: &Feed| Watermark {
-                loaded: Watermark::ALL_LOADED,
-                read_us: if feed.source.has_read_mark { u64::MAX } else { 0 },
-                ..Watermark::at(time_us)
-            };
-            rounds.push(Vec::new(), replay.moment, replay.feeds.iter().map(ended))?;
-        }
+        let ended = |feed: &Feed| Watermark {
+            loaded: Watermark::ALL_LOADED,
+            read_us: if feed.source.has_read_mark { u64::MAX } else { 0 },
+            ..Watermark::at(END_US)
+        };
+        rounds.push(Vec::new(), Moment { time_us: END_US, ..replay.moment }, replay.feeds.iter().map(ended))?;
     }
     rounds.finish()?;
     let all = replay.feeds.iter().map(|feed| replay.watermark_of(feed)).fold(Watermark::ABSENT, Watermark::beside);
@@ -110,6 +108,9 @@ impl Replay<'_> {
 
     /// Gives each source's rows, and how many they are together.
     fn take_round(&mut self, turn: u8) -> Result<(Vec<SourceRows>, u64)> {
+        if std::mem::replace(&mut self.moment_turn, turn) != turn {
+            self.moment.time_us = 0;
+        }
         let mut rows = Vec::from_iter(self.feeds.iter().map(|_| SourceRows::default()));
         let (mut count, mut size_bytes, mut end_us) = (0, 0, None);
         let in_turn = Vec::from_iter((0..self.feeds.len()).filter(|index| self.is_in_turn(&self.feeds[*index], turn)));
@@ -168,15 +169,27 @@ impl Replay<'_> {
     }
 
     fn move_clock(&mut self, time_us: u64, has_changes: bool) {
-        let time_us = time_us.next_multiple_of(self.order.clock_step_us.max(1));
-        if (self.moment_us, self.moment_has_changes) != (time_us, has_changes) {
-            (self.moment_us, self.moment_has_changes) = (time_us, has_changes);
+        let time_us = time_us.next_multiple_of(self.order.clock_step_us.max(1)).max(self.moment.time_us);
+        if (self.moment.time_us, self.moment_has_changes) != (time_us, has_changes) {
+            (self.moment.time_us, self.moment_has_changes) = (time_us, has_changes);
             self.moment.clock_us = self.moment.clock_us.max(time_us.min(self.now_us));
-            self.moment.passed_us = if time_us < self.moment.clock_us { time_us } else { 0 };
             self.moment.serial += 1;
         }
         self.marks_us.pop_front();
         self.marks_us.push_back(self.moment.clock_us);
+    }
+
+    /// The time from which the live job goes on with this feed's records, if the files must show that.
+    fn live_from_us(&self, feed: &Feed) -> Option<u64> {
+        let is_continued = |feed: &&Feed| feed.source.kind != SourceKind::Table && feed.has_times && feed.row_count > 0;
+        if self.order.save.is_none() || self.order.until_us.is_some() || !is_continued(&feed) {
+            return None;
+        }
+        match feed.source.timing.is_some_and(|timing| timing.hands_over) {
+            true => self.feeds.iter().filter(is_continued).map(|feed| feed.end_us).max(),
+            // However far the other sources' files go.
+            false => Some(feed.end_us),
+        }
     }
 
     /// The sources' own watermarks would wait for a source that is quiet. Here it is known what each has yet to give.
@@ -184,13 +197,12 @@ impl Replay<'_> {
         let loaded = self.turn().unwrap_or(Watermark::ALL_LOADED);
         // A source whose turn has not come may have rows that are behind the clock.
         let unread_us = feed.next_key().filter(|_| feed.has_times).map_or(u64::MAX, |(time_us, _)| time_us);
-        let read_us = if feed.source.has_read_mark { self.marks_us[0].min(unread_us) } else { 0 };
+        let end_us = self.live_from_us(feed).unwrap_or(u64::MAX);
+        let read_us = if feed.source.has_read_mark { self.marks_us[0].min(unread_us).min(end_us) } else { 0 };
         let Some(timing) = feed.source.timing.filter(|_| feed.row_count > 0) else {
             return Watermark { loaded, read_us, ..Watermark::ABSENT };
         };
-        // The live stream goes on from this source's last row, however far the other sources' files go.
-        let is_continued = self.order.save.is_some() && !timing.hands_over && self.order.until_us.is_none();
-        let reached_us = if is_continued { self.reached_us.min(feed.latest_us) } else { self.reached_us };
+        let reached_us = self.reached_us.min(end_us);
         let next_us = feed.next_key().map_or(u64::MAX, |(time_us, _)| time_us);
         Watermark { loaded, read_us, ..Watermark::at(reached_us.saturating_sub(timing.lag_us).min(next_us)) }
     }

@@ -30,7 +30,13 @@ pub(crate) struct Worker {
 }
 
 impl Workers {
-    pub fn start(order: &Order, job: &dyn Fn() -> Command, dir: &Path, progress: &dyn Progress) -> Result<Workers> {
+    pub fn start(
+        order: &Order,
+        job: &dyn Fn() -> Command,
+        dir: &Path,
+        now_us: u64,
+        progress: &dyn Progress,
+    ) -> Result<Workers> {
         // One comes first, so that a job which cannot start says so only once.
         let mut all = vec![Worker::spawn(job())?];
         let profile =
@@ -45,6 +51,8 @@ impl Workers {
             number: 0,
             instance: fastrand::u64(..),
             memory_bytes: order.memory_bytes / 4 * 3 / u64::from(order.parallelism),
+            now_us,
+            clock_step_us: order.clock_step_us.max(1),
             dir: std::path::absolute(dir)?,
             zone: order.zone.clone(),
             key_columns: order.key_columns(&profile),

@@ -490,6 +490,8 @@ pub struct StepInput<'a> {
     pub is_sampled: bool,
     /// How many timers each stage may fire, if that is fewer than it would by itself. It may be 0.
     pub timers_max: Option<u32>,
+    /// Once a backfill has read all its rows, where they end. A timer that is due later may set no other.
+    pub rows_end_us: Option<u64>,
     /// What each output stream can never accept, by its [`StreamId`]. One that is not listed has no limits.
     pub limits: &'a [Limits],
     /// The encoding of keys that this instance of the job has, unless its code chooses.

@@ -38,7 +38,7 @@ struct GivenFeature {
     condition: Option<Function>,
     over: Vec<GivenRange>,
     meaning: String,
-    code: Option<String>,
+    code: Option<(String, String)>,
 }
 
 #[derive(FromPyObject)]

@@ -1,7 +1,7 @@
 //! The mode of a backfill. Its workers are processes of this program, each of which runs [`worker`].
 
 use crate::pipelines::{Case, STREAMS};
-use crate::reference::{Outputs, Reference};
+use crate::reference::Outputs;
 use crate::{Mode, check};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -23,7 +23,10 @@ impl Progress for Silent {
 fn in_a_backfill() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
-    check(Mode::Backfill, backfill);
+    check(Mode::Backfill, |case, _| match backfill(case, false) {
+        Err(error) if error.to_string().contains("Give --stub") => backfill(case, true),
+        outcome => outcome,
+    });
 }
 
 #[test]
@@ -34,22 +37,25 @@ fn worker() {
     }
 }
 
-fn backfill(case: &Case, _: &Reference) -> Result<Outputs, tarn::Error> {
+fn backfill(case: &Case, has_stubs: bool) -> Result<Outputs, tarn::Error> {
     let (dir, input) = (tempfile::tempdir()?, case.input(START_US));
     for (number, stream) in STREAMS.into_iter().enumerate() {
         let own = input.iter().filter(|(stream, _)| *stream == number);
         let lines = String::from_iter(own.map(|(_, event)| serde_json::to_string(event).unwrap() + "\n"));
         std::fs::write(dir.path().join(format!("{stream}.jsonl")), lines)?;
     }
-    let streams = case.job(false).build()?.plan(1).outputs;
+    let plan = case.job(false).build()?.plan(1);
+    let lookups = plan.vertices.iter().flat_map(|it| &it.stages).filter(|it| has_stubs && it.starts_with("lookup-"));
+    let (stubs, streams) = (lookups.map(|it| (it.clone(), "null".to_owned())).collect(), plan.outputs.clone());
     let worker = || {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", "backfills::worker", "--ignored"]).env(SEED, case.seed.to_string());
         command.stdout(Stdio::null());
         command
     };
-    let mut outputs = Outputs { start_us: START_US, ..Outputs::default() };
-    match tarn_backfill::run(&order(case, dir.path(), &streams), &worker, &Silent) {
+    let changes = input.iter().filter(|(stream, _)| *stream == 1).map(|(_, event)| *event).collect();
+    let mut outputs = Outputs { start_us: START_US, changes: Some(changes), ..Outputs::default() };
+    match tarn_backfill::run(&Order { stubs, ..order(case, dir.path(), &streams) }, &worker, &Silent) {
         // The case's table has times, and its records have waited.
         Err(error) if format!("{error:#}").contains("use join_as_of") => outputs.is_refused = true,
         outcome => drop(outcome?),

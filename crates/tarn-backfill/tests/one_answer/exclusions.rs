@@ -76,22 +76,4 @@ pub const EXCLUSIONS: &[Exclusion] = &[
         modes: &[StoppedCatchUp],
         applies: |kind, _| kind == Kind::Count,
     },
-    Exclusion {
-        name: "user-502, the clock behind a wait",
-        reason: Reason::OpenBug,
-        modes: &[Backfill],
-        applies: |kind, it| kind == Kind::Clock && (it.trail.has_waited || it.trail.has_lookup),
-    },
-    Exclusion {
-        name: "user-503, 509, 514 and 518, features behind a wait",
-        reason: Reason::OpenBug,
-        modes: &[Backfill],
-        applies: |kind, it| kind == Kind::Count && (it.trail.has_waited || it.trail.has_lookup),
-    },
-    Exclusion {
-        name: "user-514, a table behind a wait",
-        reason: Reason::OpenBug,
-        modes: &[Backfill],
-        applies: |kind, it| kind == Kind::Row && it.trail.has_waited,
-    },
 ];

@@ -7,6 +7,7 @@
 
 mod backfills;
 mod exclusions;
+mod fast_clock;
 mod live;
 mod pipelines;
 mod reference;
@@ -29,6 +30,7 @@ enum Mode {
     StoppedCatchUp,
     /// History is sent to a running job.
     History,
+    /// Its lookups call their services, unless that is refused.
     Backfill,
 }
 

@@ -35,6 +35,8 @@ pub struct Outputs {
     pub start_us: u64,
     /// The job was refused, and so has no answers.
     pub is_refused: bool,
+    /// The table's changes in order, if a record must meet it as it was at the record's own time, and not at its moment.
+    pub changes: Option<Vec<Event>>,
 }
 
 pub struct Reference {
@@ -137,6 +139,11 @@ impl Reference {
             let (Answer { clock_us, value, .. }, moment_us) = (got[place], since_start(own.clock_us, &self.outputs));
             let is_right = match kind {
                 Kind::Clock => since_start(clock_us, outputs).abs_diff(moment_us) <= SECOND_US,
+                Kind::Row if outputs.changes.is_some() => {
+                    let Event { key, at_us, .. } = got[place].event;
+                    let mut changes = outputs.changes.iter().flatten();
+                    value == changes.rfind(|it| it.key == key && it.at_us <= at_us).map(|it| it.at_us)
+                }
                 Kind::Row => {
                     let rows_us = [(value, outputs), (own.value, &self.outputs)];
                     let [got_us, expected_us] = rows_us.map(|(it, outputs)| it.map(|it| since_start(it, outputs)));

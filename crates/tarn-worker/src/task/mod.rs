@@ -554,6 +554,7 @@ impl TaskRunner {
             came_after_us: timing.came_after_us,
             is_sampled: self.is_live && self.sampling.is_due(started),
             timers_max,
+            rows_end_us: None,
             limits: self.limits.for_step(limits),
             key_encoding: self.key_encoding,
             keep_alive: Some(&keep_alive),

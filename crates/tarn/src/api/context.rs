@@ -130,13 +130,15 @@ pub struct TimerContext<'a, K> {
     pub(crate) time_us: u64,
 }
 
-/// How far a stage's timers by the clock have come.
+/// How far a stage and its timers by the clock have come.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TimerProgress {
     /// In the timer function: any timer that is due by this may fire now.
     pub reached_us: u64,
     /// If they wait for the read mark: when the latest was due that has ever fired, for any key.
     pub fired_us: u64,
+    /// If they do, and the record at hand is part of a backlog: its [moment](crate::backlog::Moment). Otherwise it is 0.
+    pub moment_us: u64,
 }
 
 impl<K> TimerContext<'_, K> {

@@ -3,7 +3,8 @@
 //! `join_table` and broadcast state show a table as it is when a record comes. [`tables`](super::tables) makes that the
 //! record's own time where it can. A record that waits on the way has no time that Tarn knows of, so there it asks.
 
-use super::wire::{Setup, Stub, inexact_join};
+use super::pace::calls_service;
+use super::wire::{Setup, inexact_join};
 use crate::plan::graph::Graph;
 use crate::plan::waits::{Wait, Waiter};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,14 +47,24 @@ pub(super) fn vet(graph: &Graph, setup: &Setup) -> Result<BTreeMap<String, Strin
             return Err(refusal(&what, &format!("Give --time {stream}=COLUMN")));
         }
         let before = ports.up_to_barred(*records, is_table);
-        for Waiter { stage: earlier, wait, .. } in before.iter().filter_map(|port| ports.waiters.get(port)) {
+        for waiter @ Waiter { stage: earlier, wait, .. } in before.iter().filter_map(|port| ports.waiters.get(port)) {
             let (waited, first) = (format!("records that have waited in {earlier:?}"), "Join before that stage");
             match wait {
                 Wait::Watermark | Wait::Match => {}
                 Wait::Timer => drop(at_timers.insert(earlier.clone(), refusal(&waited, first))),
-                Wait::Answer if !matches!(setup.stubs.get(earlier), None | Some(Stub::ReadsOnly)) => {}
+                Wait::Answer if !calls_service(setup, waiter) => {}
                 Wait::Answer => return Err(refusal(&waited, &format!("{first}, give --stub {earlier}=JSON"))),
                 Wait::Turn => return Err(refusal(&waited, first)),
+            }
+        }
+        // The table can stay behind by only one lag.
+        let recent = ports.since_last_sort(*records);
+        let mut lags_us = BTreeSet::new();
+        for Waiter { stage: earlier, wait, vertex } in recent.iter().filter_map(|port| ports.waiters.get(port)) {
+            lags_us.extend((*wait == Wait::Watermark).then(|| graph.lag_us(graph.renumbered[vertex.0])));
+            if *wait == Wait::Match || lags_us.len() > 1 {
+                let what = format!("records that have waited in {earlier:?}, some for longer than others,");
+                return Err(refusal(&what, "Put sort_by_time just before the join"));
             }
         }
         let is_released = |port: &usize| ports.waiters.get(port).is_some_and(|it| it.wait.ends_only_by_watermark());

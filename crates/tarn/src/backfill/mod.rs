@@ -8,6 +8,8 @@ mod examiner;
 mod formats;
 mod identity;
 pub(crate) mod joins;
+mod order;
+mod pace;
 mod tables;
 mod task;
 pub mod wire;
@@ -23,6 +25,7 @@ use crate::format::row::{Conventions, Row};
 use crate::{Error, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
+use tarn_protocol::VertexId;
 use wire::Setup;
 
 /// The watermark of a backfill that has no live job after it, once its files have ended.
@@ -59,6 +62,8 @@ pub(crate) struct Notes {
     pub tables: BTreeSet<String>,
     /// For each source that leads to a stage which finds a time in its records, that stage.
     pub time_readers: BTreeMap<String, String>,
+    /// The output of each `features` that go by the records' times, with its vertex as that was numbered at first.
+    pub timed_features: BTreeMap<String, (usize, VertexId)>,
 }
 
 impl Notes {

@@ -2,6 +2,7 @@
 
 use super::END_US;
 use super::boundary::Boundary;
+use super::pace::Pace;
 use super::tables::Changes;
 use super::wire::{Made, Moment, Work, entries, put_entry};
 use crate::plan::graph::Graph;
@@ -28,8 +29,16 @@ pub(super) struct BackfillTask {
     /// What this round has made so far: entries for each consumer, and messages.
     frames: Vec<Vec<u8>>,
     sink: Vec<u8>,
+    /// For each consumer, the moment of its last entry in this round. No entry may pass an earlier one.
+    sent: Vec<Moment>,
+    pace: Pace,
     moment: Moment,
+    clock_us: u64,
     watermark: Watermark,
+    /// The watermark of its inputs after this round, which it may not pass.
+    limit_us: u64,
+    /// See [`StepInput::rows_end_us`].
+    rows_end_us: Option<u64>,
     changes: Changes,
     seeds: fastrand::Rng,
     secret: [u8; 32],
@@ -39,7 +48,13 @@ pub(super) struct BackfillTask {
 }
 
 impl BackfillTask {
-    pub fn new(graph: &Graph, setting: TaskSetting, consumers: Vec<TaskId>, mut state: State) -> Result<BackfillTask> {
+    pub fn new(
+        graph: &Graph,
+        pace: Pace,
+        setting: TaskSetting,
+        consumers: Vec<TaskId>,
+        mut state: State,
+    ) -> Result<BackfillTask> {
         let (is_source, partition) = (setting.plan.vertices[setting.vertex.0].source.is_some(), setting.index);
         let changes = Changes::new(graph, setting.vertex);
         let mut stages = graph.task(setting);
@@ -53,10 +68,15 @@ impl BackfillTask {
             is_source,
             consumers,
             output: StepOutput { channels: frames.clone(), ..StepOutput::default() },
+            sent: vec![Moment::default(); frames.len()],
             frames,
             sink: Vec::new(),
+            pace,
             moment: Moment::default(),
+            clock_us: 0,
             watermark: Watermark::default(),
+            limit_us: 0,
+            rows_end_us: None,
             changes,
             seeds: fastrand::Rng::new(),
             secret: rand::random(),
@@ -76,12 +96,12 @@ impl BackfillTask {
         let (mut all, mut frames, mut messages) = (Vec::from_iter(of_each), Vec::new(), Vec::new());
         all.sort_by_key(|(moment, _)| *moment);
         all.retain(|(moment, (from, frame))| !self.changes.keeps(*moment, *from, frame));
+        let is_last = watermark.time_us == END_US;
+        self.limit_us = watermark.time_us;
+        self.rows_end_us = is_last.then(|| self.moment.time_us.max(self.clock_us).saturating_add(1));
         for together in all.chunk_by(|one, next| one.0 == next.0) {
-            if !self.changes.follow_own_stage {
-                self.apply_changes(together[0].0.event_us)?;
-            }
-            self.advance_to(together[0].0)?;
-            self.await_answers(|stages| stages.has_room())?;
+            self.pass_timers(together[0].0, self.pace.is_prompt)?;
+            self.move_to(together[0].0, self.pace.is_prompt)?;
             let inputs = together.iter().map(|(_, input)| *input);
             if self.is_source {
                 messages.splice(.., inputs.map(|(_, row)| self.message_of(row)));
@@ -90,18 +110,24 @@ impl BackfillTask {
             }
             self.step(&messages, &frames)?;
         }
-        self.advance_to(*end)?;
-        self.pass_instants(watermark.time_us)?;
-        if std::mem::replace(&mut self.watermark, *watermark) != *watermark && self.stages.event_time().is_some() {
+        if !self.pace.is_prompt {
+            self.await_answers(|stages| !stages.awaits_answers())?;
+        }
+        self.pass_timers(*end, true)?;
+        let told = self.watermark;
+        self.move_to(*end, true)?;
+        self.watermark = Watermark { time_us: if is_last { END_US } else { self.watermark.time_us }, ..*watermark };
+        if self.watermark != told && self.stages.event_time().is_some() {
             self.step(&[], &[])?;
         }
         // After the last row, the clock runs on until every timer that is set has fired.
-        let last = if watermark.time_us == END_US { Moment { clock_us: END_US, ..Moment::default() } } else { *end };
-        while self.stages.awaits_answers() || self.due_by(last).is_some() {
+        let last = Moment { clock_us: if is_last { END_US } else { end.clock_us }, ..*end };
+        while self.stages.awaits_answers() || self.due_by(last.clock_us).is_some() {
             self.await_answers(|stages| !stages.awaits_answers())?;
-            self.fire_until(last)?;
+            self.pass_timers(last, true)?;
         }
-        self.moment.event_us = 0;
+        self.moment = *end;
+        self.sent.fill(Moment::default());
         let frames = self.consumers.iter().zip(&mut self.frames).filter(|(_, entries)| !entries.is_empty());
         Ok(Made {
             frames: frames.map(|(consumer, entries)| (*consumer, std::mem::take(entries).into())).collect(),
@@ -110,23 +136,43 @@ impl BackfillTask {
         })
     }
 
-    /// Moves the watermark towards `until_us`, and stops for each change that waits and, if need be, for each timer.
-    fn pass_instants(&mut self, until_us: u64) -> Result<()> {
-        // At the very end, a timer that always sets another would never let it arrive.
-        let has_instants = self.changes.gives_instants && until_us < END_US;
+    /// Takes a step for each timer that comes before `until`, at the very moment that it is due. Event-time timers count only
+    /// if it `moves_watermark`.
+    fn pass_timers(&mut self, until: Moment, moves_watermark: bool) -> Result<()> {
         loop {
-            let timer_us = has_instants.then(|| self.stages.event_timer_after(self.watermark.time_us)).flatten();
-            let next_us = timer_us.into_iter().chain(self.changes.next_us()).min();
-            let Some(time_us) = next_us.filter(|next_us| *next_us <= until_us) else { return Ok(()) };
-            if time_us > self.watermark.time_us && (has_instants || self.changes.follow_own_stage) {
-                self.moment.event_us = if has_instants { time_us - 1 } else { self.moment.event_us };
-                self.watermark = Watermark { time_us, is_idle: false, ..self.watermark };
-                self.await_answers(|stages| stages.has_room())?;
-                self.step(&[], &[])?;
-                self.fire_until(self.moment)?;
+            self.await_answers(|stages| stages.has_room())?;
+            let due_us = moves_watermark.then(|| self.stages.event_timer_after(self.watermark.time_us)).flatten();
+            let release = due_us.filter(|it| *it <= self.limit_us).map(|it| (it, self.pace.release_of(it)));
+            let release = release.filter(|(_, moment)| *moment < until);
+            match (self.due_by(release.map_or(until, |(_, moment)| moment).clock_us), release) {
+                (Some(due_us), _) if due_us <= self.clock_us => {}
+                (Some(time_us), _) => {
+                    self.move_to(Moment { time_us, clock_us: time_us, ..Moment::default() }, moves_watermark)?;
+                }
+                (None, Some((due_us, moment))) => {
+                    self.move_to(moment, true)?;
+                    self.watermark.time_us = self.watermark.time_us.max(due_us);
+                }
+                (None, None) => return Ok(()),
             }
-            self.apply_changes(time_us)?;
+            self.step(&[], &[])?;
+            if moves_watermark && self.pace.sorts_answers {
+                self.await_answers(|stages| !stages.awaits_answers())?;
+            }
         }
+    }
+
+    /// Prepares the step of `moment`. The changes that its records must meet take effect first.
+    fn move_to(&mut self, moment: Moment, moves_watermark: bool) -> Result<()> {
+        let prompt_us = if moves_watermark { self.pace.watermark_at(moment).min(self.limit_us) } else { 0 };
+        let released_us = if self.changes.follow_own_stage { 0 } else { moment.event_us };
+        self.moment = moment;
+        self.apply_changes(released_us.max(prompt_us.saturating_sub(1)))?;
+        self.clock_us = self.clock_us.max(moment.clock_us);
+        if prompt_us > self.watermark.time_us {
+            self.watermark = Watermark { time_us: prompt_us, is_idle: false, ..self.watermark };
+        }
+        Ok(())
     }
 
     /// Those that have waited, through `time_us`.
@@ -144,29 +190,13 @@ impl BackfillTask {
         Fetched { partition, offset, message: Message::new(None, row), is_truncated: false }
     }
 
-    fn advance_to(&mut self, moment: Moment) -> Result<()> {
-        self.fire_until(moment)?;
-        self.moment = self.moment.max(moment);
-        Ok(())
-    }
-
-    fn due_by(&self, moment: Moment) -> Option<u64> {
-        self.stages.next_timer_us().filter(|due_us| *due_us <= moment.clock_us)
-    }
-
-    /// Each timer fires in a step whose clock shows the very time that it was set for.
-    fn fire_until(&mut self, moment: Moment) -> Result<()> {
-        while let Some(clock_us) = self.due_by(moment) {
-            self.await_answers(|stages| stages.has_room())?;
-            self.moment = self.moment.max(Moment { clock_us, ..Moment::default() });
-            self.step(&[], &[])?;
-        }
-        Ok(())
+    fn due_by(&self, clock_us: u64) -> Option<u64> {
+        self.stages.next_timer_us().filter(|due_us| *due_us <= clock_us.max(self.clock_us))
     }
 
     fn await_answers(&mut self, is_enough: impl Fn(&Task) -> bool) -> Result<()> {
         while !is_enough(&self.stages) {
-            if self.stages.has_answers() || self.due_by(self.moment).is_some() {
+            if self.stages.has_answers() || self.due_by(self.clock_us).is_some() {
                 self.step(&[], &[])?;
             } else {
                 std::thread::park_timeout(ANSWER_WAIT);
@@ -186,7 +216,7 @@ impl BackfillTask {
 
     fn step_once(&mut self, messages: &[Fetched<'_>], frames: &[(VertexId, &[u8])]) -> Result<()> {
         let input = StepInput {
-            clock_us: self.moment.clock_us,
+            clock_us: self.clock_us,
             seed: self.seeds.u64(..),
             secret: self.secret,
             answers: &self.stages.take_answers(),
@@ -194,6 +224,7 @@ impl BackfillTask {
             frames,
             // Its records are in order already.
             watermark: Watermark { backlog: Backlog::NONE, ..self.watermark },
+            rows_end_us: self.rows_end_us,
             ..StepInput::default()
         };
         self.stages.run(input, &mut self.state, &mut self.output)?;
@@ -201,7 +232,8 @@ impl BackfillTask {
         let StepOutput { channels, written, sink, stand_ins, unrepeatable, .. } = &mut self.output;
         for channel in written.drain(..) {
             if !channels[channel].is_empty() {
-                put_entry(self.moment, &channels[channel], &mut self.frames[channel]);
+                self.sent[channel] = self.sent[channel].max(self.moment);
+                put_entry(self.sent[channel], &channels[channel], &mut self.frames[channel]);
                 channels[channel].clear();
             }
         }
@@ -222,6 +254,6 @@ impl BackfillTask {
         self.apply_changes(u64::MAX)?;
         boundary.into_iter().for_each(|boundary| self.stages.set_boundary(boundary));
         let meta = self.stages.cut(&mut self.state)?.into();
-        Ok((self.state, SavedTask { meta, clock_us: self.moment.clock_us, ..SavedTask::default() }))
+        Ok((self.state, SavedTask { meta, clock_us: self.clock_us, ..SavedTask::default() }))
     }
 }

@@ -91,6 +91,10 @@ pub struct Setup {
     pub number: u32,
     pub instance: u64,
     pub memory_bytes: u64,
+    /// When the backfill began, by the real clock.
+    pub now_us: u64,
+    /// The time of each row's moment is rounded up to a multiple of this, which is at least 1.
+    pub clock_step_us: u64,
     /// The backfill's temporary folder. A worker removes it if the command dies.
     pub dir: PathBuf,
     /// That of the times that name none.
@@ -275,16 +279,17 @@ impl KnownRow {
     }
 }
 
-/// A place in the backfill's order. All that a task gets for one moment goes into one step.
+/// A place in the order of one round. All that a task gets for one moment goes into one step.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment {
-    pub clock_us: u64,
-    /// Keeps moments apart while the clock stands still.
+    /// When a live job with no delays would be here. It starts again with each turn, and is 0 for rows that have no times.
+    pub time_us: u64,
+    /// Keeps the rows of one time apart. Timers have 0, and so come before those.
     pub serial: u64,
-    /// For what a move of the watermark has released at a round's last moment: its event time, if a later task needs that.
+    /// For what the watermark has released, its event time. Otherwise it is 0.
     pub event_us: u64,
-    /// The time of its rows, if an earlier turn has taken the clock past that, or else 0.
-    pub passed_us: u64,
+    /// It is the time, unless an earlier turn has taken the clock past that, or the real clock has yet to get there.
+    pub clock_us: u64,
 }
 
 /// One task's share of a round.
@@ -310,7 +315,7 @@ pub struct Made {
 
 pub fn put_entry(moment: Moment, bytes: &[u8], entries: &mut Vec<u8>) {
     entries.extend_from_slice(
-        [moment.clock_us, moment.serial, moment.event_us, moment.passed_us, bytes.len() as u64]
+        [moment.time_us, moment.serial, moment.event_us, moment.clock_us, bytes.len() as u64]
             .map(u64::to_le_bytes)
             .as_flattened(),
     );
@@ -321,7 +326,7 @@ pub fn entries(mut rest: &[u8]) -> impl Iterator<Item = (Moment, &[u8])> {
     std::iter::from_fn(move || {
         let mut word = || Some(u64::from_le_bytes(rest.split_off(..size_of::<u64>())?.try_into().ok()?));
         let (moment, length) =
-            (Moment { clock_us: word()?, serial: word()?, event_us: word()?, passed_us: word()? }, word()?);
+            (Moment { time_us: word()?, serial: word()?, event_us: word()?, clock_us: word()? }, word()?);
         Some((moment, rest.split_off(..length as usize)?))
     })
 }

@@ -2,9 +2,10 @@
 
 use super::boundary::Boundary;
 use super::examiner::Examiner;
-use super::joins;
+use super::pace::Pace;
 use super::task::BackfillTask;
 use super::wire::{self, Link, Profile, Request, Setup, Source, SourceKind, Stub, Timing};
+use super::{joins, order};
 use crate::api::time::micros;
 use crate::api::wall_clock::Zone;
 use crate::interpreter::repeat;
@@ -115,7 +116,8 @@ impl<'a> Worker<'a> {
                 graph.backfill.lookups[stage](json).map_err(unfit)?;
             }
         }
-        let at_timers = joins::vet(graph, setup).map_err(anyhow::Error::msg)?;
+        let mut at_timers = joins::vet(graph, setup).map_err(anyhow::Error::msg)?;
+        at_timers.extend(order::vet(graph, setup).map_err(anyhow::Error::msg)?);
         graph.backfill.at_timers.get_or_init(|| at_timers);
         let plan = Arc::new(graph.plan(setup.parallelism));
         let (topology, pool) = (plan.topology(), Pool::new(setup.memory_bytes as usize)?);
@@ -134,7 +136,10 @@ impl<'a> Worker<'a> {
                 wake: wake.clone(),
             };
             let state = State::create(&pool, setup.dir.join(format!("task-{task}")));
-            tasks.insert(task, BackfillTask::new(graph, setting, topology.consumers(task), state)?);
+            tasks.insert(
+                task,
+                BackfillTask::new(graph, Pace::new(graph, setup, vertex), setting, topology.consumers(task), state)?,
+            );
         }
         let examiners = graph.backfill.sources.iter().map(|(source, decode)| {
             (source.as_str(), Examiner::new(decode, graph.backfill.conventions(source).expect("it has its setup")))

@@ -26,8 +26,8 @@ pub struct Feature<T> {
     /// It is part of the feature's meaning, which is stored.
     kind: &'static str,
     meaning: String,
-    /// A checksum of the code of its functions, in a language that can read that.
-    code: Option<String>,
+    /// Two checksums of the code of its functions, in a language that can read that.
+    code: Option<(String, String)>,
     cell_of: Getter<T, Cell>,
     conditions: Vec<Getter<T, bool>>,
     ranges: Option<Vec<Range>>,
@@ -115,9 +115,10 @@ impl<T> Feature<T> {
         Feature { meaning: words.to_owned(), ..self }
     }
 
-    /// For another language: a checksum of the code of its functions, which later versions must repeat if they have one.
+    /// For another language: two checksums of the code of its functions. Later versions must repeat each, if they have it.
+    /// The second is finer, and plans of stored format 28 lack it.
     #[doc(hidden)]
-    pub fn code(self, code: Option<String>) -> Self {
+    pub fn code(self, code: Option<(String, String)>) -> Self {
         Feature { code, ..self }
     }
 
@@ -218,12 +219,11 @@ impl<T> Features<T> {
                 let (stage, feature) = (stage.to_owned(), name.clone());
                 succession.unseen_features.push(Unseen { stage, feature, unchanged_in: self.unchanged_in });
             }
-            if let Some(code) = &it.code {
-                succession.note_words(
-                    stage,
-                    &format!("feature {name:?} in its code"),
-                    &format!("{code} ({})", it.meaning),
-                );
+            if let Some((code, detail)) = &it.code {
+                for (part, checksum) in [("its code", code), ("its code or its constants", detail)] {
+                    let words = format!("{checksum} ({})", it.meaning);
+                    succession.note_words(stage, &format!("feature {name:?} in {part}"), &words);
+                }
             }
         }
     }

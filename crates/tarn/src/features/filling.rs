@@ -9,6 +9,8 @@ use tarn_plan::program::{IMPORTED_US, Plan};
 /// Among a [`Filling`]'s features, it stands for the last upgrade after which a key's own traces may reach into a range.
 /// No feature has this name.
 const ANY: &str = "";
+/// Before the name of one of a [`Filling`]'s features, it stands for the last upgrade that added the feature. No name has it.
+const ADDED: char = '\0';
 
 /// What a value is for as long as its range reaches back to before the upgrade that added it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +27,7 @@ pub(crate) struct Needs {
     /// Each feature's longest range.
     pub longest_us: BTreeMap<String, u64>,
     pub lag_us: u64,
+    pub goes_by_clock: bool,
     /// Those that give it records.
     pub sources: Vec<String>,
     pub choice: Option<WhileFilling>,
@@ -66,7 +69,21 @@ impl Needs {
             kept_us.is_some_and(|kept_us| (longest_us + self.lag_us..IMPORTED_US).contains(kept_us))
         };
         let has_grown = heirs.contains(stage) && !self.longest_us.iter().all(was_kept);
-        Filling { pending: unmet.chain(has_grown.then(|| (ANY.into(), 0))).collect(), ..Filling::default() }
+        // An import's keys may have been seen at any time, so it ends the note of each addition.
+        let addition = |feature: &String| match former.terms.histories_us.get(stage)?.get(feature) {
+            None => Some((format!("{ADDED}{feature}"), 0)),
+            Some(kept_us) => (*kept_us == IMPORTED_US).then(|| (format!("{ADDED}{feature}"), IMPORTED_US)),
+        };
+        let additions = self.longest_us.keys().filter_map(addition).filter(|_| heirs.contains(stage));
+        // A later range must not count on a longer lag before that has filled. Records with times have traces for this, since
+        // the clock says nothing of theirs, but a key that goes by the clock leaves none when it is removed.
+        let growth = |(feature, longest_us): (&String, &u64)| {
+            let kept_us = *former.terms.histories_us.get(stage)?.get(feature)?;
+            (kept_us < longest_us + self.lag_us).then(|| (feature.clone(), kept_us))
+        };
+        let growths = self.longest_us.iter().filter_map(growth).filter(|_| self.goes_by_clock && heirs.contains(stage));
+        let pending = unmet.chain(growths).chain(additions).chain(has_grown.then(|| (ANY.into(), 0))).collect();
+        Filling { pending, ..Filling::default() }
     }
 }
 
@@ -99,13 +116,23 @@ impl Filling {
     #[inline]
     pub fn begin_step(&mut self, clock_us: u64) {
         while let Some((feature, kept_us)) = self.pending.pop_first() {
-            self.raise(feature, clock_us.saturating_sub(kept_us));
+            match kept_us {
+                IMPORTED_US => drop(self.whole_from_us.remove(&feature)),
+                _ => self.raise(feature, clock_us.saturating_sub(kept_us)),
+            }
         }
+    }
+
+    /// The features that upgrades have added, each with the time of the last that did.
+    #[inline]
+    pub(super) fn additions(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.whole_from_us.iter().filter_map(|(name, added_us)| Some((name.strip_prefix(ADDED)?, *added_us)))
     }
 
     pub fn absorb(&mut self, other: Filling) {
         for (feature, kept_us) in other.pending {
-            self.pending.entry(feature).and_modify(|own_us| *own_us = kept_us.min(*own_us)).or_insert(kept_us);
+            let combine = if feature.starts_with(ADDED) { |_, later_us| later_us } else { u64::min };
+            self.pending.entry(feature).and_modify(|own_us| *own_us = combine(*own_us, kept_us)).or_insert(kept_us);
         }
         other.whole_from_us.into_iter().for_each(|(feature, from_us)| self.raise(feature, from_us));
     }

@@ -11,7 +11,7 @@
 //! What a feature drops leaves a *trace*, a bucket that spans it, so that no late record is answered as if it had never been.
 
 use super::cell::{Cell, Sample, Total};
-use super::filling::Caution;
+use super::filling::{Caution, Filling};
 use super::number::Number;
 use super::schema::{Aggregate, Column, Schema};
 use super::sketches::{Sketch, SketchRef, SketchRows, contents_of};
@@ -40,6 +40,9 @@ const FOR_LATE_RECORDS: u64 = u64::MAX;
 pub(super) struct History {
     /// When the key's last record came, by the job's clock.
     pub seen_us: u64,
+    /// If the record at hand is part of a backlog, when a live job would have had it.
+    #[serde(skip)]
+    pub backlog_us: Option<u64>,
     /// When its timer is due. Any other that fires is left over.
     pub timer_us: u64,
     /// Whether that timer will remove it.
@@ -139,6 +142,19 @@ impl History {
         self.features.iter().map(|it| (it.name.as_str(), it.meaning))
     }
 
+    /// Has [`align`](Self::align) drop the cells of features that have been removed since the key's last record, though later
+    /// ones have their names. Gives the time at which the last such one was added, or else 0.
+    #[inline]
+    pub fn disown_namesakes(&mut self, filling: &Filling) -> u64 {
+        let mut latest_us = 0;
+        // An import need not say when it last saw the key.
+        for (feature, added_us) in filling.additions().filter(|(_, added_us)| (1..*added_us).contains(&self.seen_us)) {
+            self.features.iter_mut().filter(|it| it.name == feature).for_each(|it| it.name.clear());
+            latest_us = latest_us.max(added_us);
+        }
+        latest_us
+    }
+
     /// The end of its oldest bucket.
     pub fn oldest_us(&self) -> Option<u64> {
         self.buckets.first().map(|bucket| bucket.last_us)
@@ -162,9 +178,9 @@ impl History {
         }
     }
 
-    /// How many buckets are not ahead of the job's clock.
-    fn past_count(&self, schema: &Schema) -> usize {
-        let near_us = self.seen_us.saturating_add(schema.grain_us());
+    /// How many buckets are not ahead of `clock_us`.
+    fn past_count(&self, schema: &Schema, clock_us: u64) -> usize {
+        let near_us = clock_us.saturating_add(schema.grain_us());
         self.buckets.partition_point(|bucket| bucket.middle_us() <= near_us)
     }
 
@@ -229,9 +245,12 @@ impl History {
 
     fn compact(&mut self, schema: &Schema, rows: &mut dyn SketchRows) -> Result<()> {
         // Records that are dated ahead of the job's clock do not age the others, however many of them there are.
-        let future = self.buckets.split_off(self.past_count(schema));
-        self.buckets = merged(std::mem::take(&mut self.buckets), schema, self.seen_us, rows);
-        self.buckets.extend(merged_ahead(future, schema, self.seen_us));
+        let clock_us = self.backlog_us.map_or(self.seen_us, |backlog_us| backlog_us.min(self.seen_us));
+        let mut future = self.buckets.split_off(self.past_count(schema, clock_us));
+        // A backlog may be behind a trace, which must not be merged.
+        self.buckets.extend(future.extract_if(.., |it| it.is_trace()));
+        self.buckets = merged(std::mem::take(&mut self.buckets), schema, clock_us, rows);
+        self.buckets.extend(merged_ahead(future, schema, clock_us));
         // Buckets that overlap may have changed places by merging.
         self.buckets.sort_by_key(Bucket::middle_us);
         let sampled = schema.columns.iter().enumerate().filter(|(_, column)| column.aggregate.needs_sample());

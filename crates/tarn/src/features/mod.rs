@@ -103,6 +103,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             longest_us: schema.columns.iter().map(|it| (it.name.clone(), it.longest_us())).collect(),
             sources: sources.iter().filter_map(|it| graph.vertices[it.0].stages().next().map(String::from)).collect(),
             lag_us: schema.lag_us,
+            goes_by_clock: !features.goes_by_records(),
             choice: features.while_filling,
         };
         graph.succession.needs.insert(name.to_owned(), needs);
@@ -133,6 +134,9 @@ impl<T: Data, K: Data> Stream<T, K> {
             },
         );
         answered.graph.borrow_mut().editor(name).parts.clear();
+        let output = answered.flow.feeds()[0].port;
+        let timed = is_timed.then(|| (name.to_owned(), (output.number, output.vertex)));
+        answered.graph.borrow_mut().backfill.timed_features.extend(timed);
         SKETCHES.add_to_plan(&answered, name);
         answered.show_state(name, move |it| show(&schema, is_partial, it));
         answered
@@ -162,7 +166,7 @@ fn add_and_answer<K>(
     cx: &mut TimerContext<K>,
 ) -> Result<FeatureValues> {
     // Workers' clocks differ, and a key's must not go back when its task moves.
-    let now_us = cx.now_us().max(history.seen_us);
+    let now_us = cx.now_us().max(history.seen_us).max(history.disown_namesakes(&cx.forgotten.filling));
     history.seen_us = now_us;
     if history.timer_us <= now_us || history.is_idle {
         history.is_idle = false;
@@ -170,6 +174,8 @@ fn add_and_answer<K>(
     }
     let time_us = event_time_us.unwrap_or(now_us).min(MICROS_MAX);
     let caution = if is_partial { Caution::FormerRanges } else { cx.forgotten.filling.caution(schema, time_us) };
+    // In a backlog, a time that was in the future when its record was written must not age the history either.
+    history.backlog_us = Some(cx.progress.moment_us).filter(|moment_us| *moment_us > 0);
     history.add(schema, time_us, cells, caution, &mut **cx)?;
     let mut answer = history.answer(schema, time_us, caution, &mut **cx)?;
     if !is_partial {

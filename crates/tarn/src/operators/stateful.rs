@@ -10,6 +10,7 @@ use super::timers::{Fired, Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
 use crate::api::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
+use crate::backlog::Moment;
 use crate::collections::{Catalog, Purges, Store, catalog};
 use crate::encoding::{Data, afresh, decode};
 use crate::features::{Filling, Forgotten};
@@ -324,7 +325,8 @@ impl<K, S: Data + Default> Memory<K, S> {
                 return Err(Fault::new(refusal));
             }
             // Or else a timer that always sets another would keep a backfill from ending.
-            if step.input.watermark.time_us == crate::backfill::END_US {
+            let (Timer::ProcessingTime(due_us) | Timer::EventTime(due_us)) = timer.0;
+            if step.input.rows_end_us.is_some_and(|end_us| due_us > end_us) {
                 self.new_timers.clear();
             }
             if self.may_answer(&tag) && !self.new_timers.is_empty() {
@@ -364,6 +366,9 @@ where
         }
         let memory = &mut self.memory;
         self.record_count += 1;
+        if self.timer_kind == Some(TimerKind::ReadMark) {
+            memory.progress.moment_us = Moment::in_backlog(step, *tag).time_us;
+        }
         if step.wants_spot_check() {
             let (functions, record) = (self.functions.clone(), record.get().clone());
             memory.spot_check(step, tag, None, move |value, cx| (functions.0)(afresh(&record), value, cx))?;

@@ -3,6 +3,7 @@
 use crate::api::time::micros;
 use crate::plan::graph::Graph;
 use crate::plan::ports::Ports;
+use std::collections::BTreeSet;
 use tarn_protocol::VertexId;
 
 /// Why records may wait for long in a stage.
@@ -42,6 +43,22 @@ impl Ports {
     /// The stages in which the records at `port`, or those that they come of, may have waited.
     pub fn waiters_before(&self, port: usize) -> impl Iterator<Item = &Waiter> {
         self.up_to(port).into_iter().filter_map(|it| self.waiters.get(&it))
+    }
+
+    /// Whether all the records at `port` have just been released by the watermark.
+    pub fn sorts(&self, port: usize) -> bool {
+        self.waiters.get(&port).is_some_and(|it| it.wait == Wait::Watermark)
+    }
+
+    /// `port`, and each from which records come to it, back to the nearest that [sorts](Self::sorts). Tables give no records.
+    pub fn since_last_sort(&self, port: usize) -> BTreeSet<usize> {
+        let (mut ahead, mut found) = (BTreeSet::from([port]), BTreeSet::new());
+        while let Some(port) = ahead.pop_last() {
+            found.insert(port);
+            let earlier = self.links_into(port).map(|link| link.from).filter(|it| !self.changelogs.contains(it));
+            ahead.extend(earlier.filter(|_| !self.sorts(port)));
+        }
+        found
     }
 }
 
