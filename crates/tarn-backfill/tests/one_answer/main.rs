@@ -8,6 +8,7 @@
 mod backfills;
 mod cases;
 mod exclusions;
+mod fast_clock;
 mod live;
 mod pipelines;
 mod reference;
@@ -30,6 +31,7 @@ enum Mode {
     StoppedCatchUp,
     /// History is sent to a running job.
     History,
+    /// Its lookups call their services, unless that is refused.
     Backfill,
 }
 

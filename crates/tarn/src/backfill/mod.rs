@@ -8,6 +8,8 @@ mod examiner;
 mod formats;
 mod identity;
 pub(crate) mod joins;
+mod order;
+mod pace;
 mod tables;
 mod task;
 pub mod wire;
@@ -23,6 +25,7 @@ use crate::format::row::{Conventions, Row};
 use crate::{Error, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
+use tarn_protocol::VertexId;
 use wire::Setup;
 
 /// The watermark of a backfill that has no live job after it, once its files have ended.
@@ -61,6 +64,8 @@ pub(crate) struct Notes {
     pub time_readers: BTreeMap<String, String>,
     /// Not by stage, but by stream or table.
     pub decimals: BTreeMap<String, Vec<wire::DecimalField>>,
+    /// The output of each `features` that go by the records' times, with its vertex as that was numbered at first.
+    pub timed_features: BTreeMap<String, (usize, VertexId)>,
 }
 
 impl Notes {
