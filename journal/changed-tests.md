@@ -829,6 +829,15 @@ Somebody who wrote none of them read every change to an existing test between th
 | --- | --- | --- |
 | `test_a_rule_can_be_added_in_front_of_another_with_the_same_names` | It has left the known issues, and is now a case of `test_each_rule_keeps_its_own_state_wherever_it_stands` | Stricter. It asked only for no refusal, and now for every row and count too |
 
+## State and checkpoints
+
+| test | change | why |
+| --- | --- | --- |
+| The two tests of the graft, in tarn-state's `standby.rs` | Deleted | So is [the graft](bugs/state-505-a-graft-applied-patches-twice.md) |
+| `an_object_that_is_lost_or_spoilt_fails_the_read_and_gives_no_wrong_row` | It asks for the error's kind and the folder's flag, where it looked for words | Nothing reads those words any more |
+| `a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_…` | It prunes for the checkpoint that the state counts on, where uploads reserved its objects | Reservations are [deleted](keepers-and-proofs.md#the-keeper). The same reads must work, and the same fetch fail in the end |
+| The simulator's check of what replicas count on | Every joining standby counts on a checkpoint too | Stricter |
+
 ## Debezium and tables
 
 | test | change | why |
@@ -836,3 +845,10 @@ Somebody who wrote none of them read every change to an existing test between th
 | `a_message_that_could_be_any_rows_stops_…` | Its truncation lacks a time, where it lacked an `lsn` | A truncation [needs no `lsn` now](bugs/reports-507-truncations-of-other-databases.md). The oracle checks those of three other databases |
 | `what_is_not_known_is_asked_for` | Its type that cannot be listed is `inet`, where it was `money` | Debezium encodes `money`, so that can be listed now |
 | `Topics` in `test_tombstones.py` | It has helpers for more topics | No test's steps or limits have changed |
+
+## Time and order
+
+| test | change | why |
+| --- | --- | --- |
+| `follow` in `clock/tests.rs` | Its offset is also given as the median host's | A process no longer follows its own machine. The two tests that use it ask for the same numbers |
+| `test_a_message_that_came_during_a_pause_has_its_age` | It is no longer expected to fail | core-604 is mended |
