@@ -848,6 +848,7 @@ Somebody who wrote none of them read every change to an existing test between th
 | The simulator's check of what replicas count on | Every joining standby counts on a checkpoint too | Stricter |
 
 
+
 ## Debezium and tables
 
 | test | change | why |
