@@ -17,7 +17,18 @@ Its reference has one task and a step each second, so its clock shows each recor
 | History beside live records | Live records waited for over half a second |
 | A backfill | 102 |
 
-RESULTS
+The live modes now pass SEEDS seeds with their [exclusions](../crates/tarn-backfill/tests/one_answer/exclusions.rs). The aim was 20,000, and ten on real processes.
+
+One job ran on real processes: a sort, a `key_by` and features in Python, with three workers on three cores of a very busy machine. The new build was less optimised than f3504233.
+
+| | f3504233 | now |
+| --- | --- | --- |
+| Wrong counts, through a quiet partition, a savepoint, a kill and a stop, with a `silence` of 5 s | 1,552 of 4,277 | 0 of 4,539 |
+| Median delay, in two runs each | 0.13 and 0.14 s | 0.23 and 0.24 s |
+| The slowest 1% of those | 0.22 and 0.26 s | 0.37 and 0.44 s |
+| Median delay with a `silence` of 5 s, which lets ticks be slower | 1.06 s | 1.83 s |
+
+What this costs a catch-up has not been timed. A job without features by the records' times has no lanes.
 
 It has no mode for a backfill that is saved and goes live, no `idle_after`, and no delay of watermarks, since a `TestRun` has neither savepoints nor the worker's sources. A stream whose watermark comes only after the backlog stands in for that delay.
 
