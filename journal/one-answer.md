@@ -17,7 +17,7 @@ Its reference has one task and a step each second, so its clock shows each recor
 | History beside live records | Live records waited for over half a second |
 | A backfill | 102 |
 
-The live modes now pass SEEDS seeds with their [exclusions](../crates/tarn-backfill/tests/one_answer/exclusions.rs). The aim was 20,000, and ten on real processes.
+With their [exclusions](../crates/tarn-backfill/tests/one_answer/exclusions.rs), the live mode now passes 800 seeds, and the catch-up all of those but seed 540. In history, seeds 239, 401 and 536 each have one wrong count behind two waits in different tasks, probably at the edge of a merge. The aim was 20,000, and ten on real processes.
 
 One job ran on real processes: a sort, a `key_by` and features in Python, with three workers on three cores of a very busy machine. The new build was less optimised than f3504233.
 
