@@ -1,13 +1,11 @@
 //! A state's files, which [`tarn_segments`] keeps. They are written in the background, one job at a time and in order.
 
 mod contact;
-mod graft;
 mod merging;
 mod purges;
 mod reading;
 mod trail;
 
-pub use graft::Graft;
 pub use purges::Purge;
 pub(crate) use reading::Reading;
 pub use reading::with_keep_alive;
@@ -48,10 +46,6 @@ pub(crate) enum Job {
     WritePiece(u64, Arc<Piece>),
     /// Switch to the primary's files as of a mark.
     Follow(Mark, Snapshot),
-    /// Keep the runs since a mark that it has not followed.
-    BeginGraft(Mark, Graft),
-    /// Switch to the files as of that mark, with those runs on top.
-    EndGraft(Graft, Snapshot),
     /// Make a snapshot of all that has been written.
     Snapshot(Promise, Chore),
     /// Fold until every file has been replaced.
@@ -77,6 +71,8 @@ pub(crate) struct Written {
     pub loads: u64,
     /// The last mark at which it has switched to a primary's files.
     pub followed: Mark,
+    /// See [`tarn_segments::Store::is_full_of_patches`].
+    pub is_full_of_patches: bool,
 }
 
 /// Dropping it abandons its jobs, and removes in the background the files that nothing else holds.
@@ -110,9 +106,10 @@ struct Shared {
 struct Changing {
     /// The pieces before this may have been merged with older runs, and can no longer be told from those.
     merged_pieces: u64,
+    /// How many of the latest appends have been pieces.
+    pieces_in_a_row: usize,
     is_merging: bool,
     purges: purges::Purges,
-    grafting: graft::Grafting,
 }
 
 #[derive(Default)]
@@ -150,7 +147,14 @@ impl Store {
     pub fn new(pool: &Pool, folder: &Folder) -> Store {
         let segments = tarn_segments::Store::new(folder);
         let (view, followed) = (segments.view(), Mark::default());
-        let written = Written { progress: Progress::START, stats: view.stats(), pieces: 0, loads: 0, followed };
+        let written = Written {
+            progress: Progress::START,
+            stats: view.stats(),
+            pieces: 0,
+            loads: 0,
+            followed,
+            is_full_of_patches: false,
+        };
         Store(Arc::new(Shared {
             pool: pool.clone(),
             segments,
@@ -321,7 +325,6 @@ impl Shared {
             Job::Snapshot(promise, chore) => {
                 let mut snapshot = Snapshot::new(&self.segments.view());
                 self.puts_off_merges.fetch_and(chore != Chore::Checkpoint, Relaxed);
-                snapshot.graft = changing.grafting.runs();
                 // A standby that went on from files which are being purged would keep them.
                 if !changing.purges.need_folds() {
                     let list = snapshot.list().fingerprint();
@@ -335,13 +338,12 @@ impl Shared {
                     self.trail.with(Trail::clear);
                 }
                 self.segments.clear();
-                changing.grafting.end();
+                changing.pieces_in_a_row = 0;
                 changing.purges.note_clear();
                 self.publish(|_| ())?;
             }
             Job::Purge(purge) => {
                 self.trail.with(Trail::clear);
-                changing.grafting.end();
                 changing.purges.add(purge);
             }
             Job::Arrival => {}
@@ -357,46 +359,30 @@ impl Shared {
             Job::Write { batch, progress, has_news } => {
                 if !batch.is_empty() {
                     self.await_merges(&mut changing)?;
-                    if has_news {
-                        self.append_news(&batch)?
-                    } else {
-                        self.segments.append(&batch)?
-                    }
-                    changing.grafting.add_run(&self.segments.view(), None);
+                    changing.pieces_in_a_row = 0;
+                    if has_news { self.append_news(&batch)? } else { self.segments.append(&batch)? }
                 }
                 self.publish(|written| written.progress = progress)?;
             }
             // The primary's files have brought it meanwhile.
             Job::WritePiece(number, _) if number < before.pieces => {}
             Job::WritePiece(number, piece) => {
+                assert_eq!(number, before.pieces, "pieces are written in order, and once each");
                 if number - before.followed.pieces >= merging::UNMERGED_PIECES_MAX {
                     self.await_merges(&mut changing)?;
                 }
                 self.append_news(&piece.records)?;
-                changing.grafting.add_run(&self.segments.view(), Some(number));
+                changing.pieces_in_a_row += 1;
                 self.publish(|written| written.pieces = number + 1)?;
             }
             // Its changes since the mark are mixed with older ones, so it must wait for a later mark.
-            Job::Follow(mark, _) | Job::BeginGraft(mark, _)
-                if mark.pieces < changing.merged_pieces || mark <= before.followed => {}
-            Job::BeginGraft(mark, graft) => {
-                let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
-                changing.grafting = graft::Grafting::begin(&graft, mark, &self.segments.view(), own_runs);
-            }
-            Job::EndGraft(_graft, base) => {
-                if let Some(runs) = changing.grafting.end() {
-                    self.segments.switch(base.view().with_runs_of(&runs))?;
-                    // The runs since any earlier mark are no longer the newest.
-                    changing.merged_pieces = before.pieces;
-                    self.publish(|_| ())?;
-                }
-            }
+            Job::Follow(mark, _) if mark.pieces < changing.merged_pieces || mark <= before.followed => {}
             Job::Follow(mark, snapshot) => {
-                // Since the mark it has written nothing but pieces, each as one run.
                 let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
+                assert!(own_runs <= changing.pieces_in_a_row, "its newest runs are the pieces since the mark");
+                changing.pieces_in_a_row = own_runs;
                 let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
                 self.segments.switch(view.clone())?;
-                changing.grafting.end();
                 let list = snapshot.list().fingerprint();
                 self.trail.with(|trail| trail.restart(list, &view, own_runs));
                 changing.purges.restart();
@@ -417,8 +403,14 @@ impl Shared {
     /// Lets readers see the files as they are now.
     fn publish(&self, note: impl FnOnce(&mut Written)) -> Result<()> {
         let view = Arc::new(self.segments.view());
-        let mut written = Written { stats: view.stats(), ..self.written() };
+        let (before, is_full_of_patches) = (self.written(), self.segments.is_full_of_patches());
+        let mut written = Written { stats: view.stats(), is_full_of_patches, ..before };
         note(&mut written);
+        let Written { pieces, progress, followed, .. } = written;
+        assert!(
+            pieces >= before.pieces && progress >= before.progress && followed >= before.followed,
+            "no count falls"
+        );
         let lacks_files = !view.has_all_files();
         let former = self.published.with(|published| {
             self.may_lack_files.store(lacks_files, Relaxed);

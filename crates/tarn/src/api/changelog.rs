@@ -162,7 +162,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     fn meet<C: Data, J: 'static>(self, stage: &str, changes: Stream<C, J>) -> Stream<Either<T, C>, K> {
         assert!(Rc::ptr_eq(&self.graph, &changes.graph), "a join needs two streams of the same job");
         changes.load_before(&self);
-        let own_sources = &changes.sources() - &self.sources();
+        let own_sources = changes.sources_apart_from(&self);
         let shares_no_source = own_sources == changes.sources();
         let (graph, feeds) = (&mut *self.graph.borrow_mut(), changes.flow.feeds());
         let names = own_sources.iter().filter_map(|source| graph.vertices[source.0].stages().next());
@@ -183,7 +183,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         graph.ports.changelogs.insert(changes.port.number);
         let Port { vertex, number, .. } = records.port;
         graph.ports.joins.push(Join { stage: stage.to_owned(), vertex, records: number, changes: changes.port.number });
-        if shares_no_source && graph.ports.carries_changelog(changes.port.number) {
+        if shares_no_source && graph.ports.follows_no_state(changes.port.number) {
             graph.ports.table_sources.insert(stage.to_owned(), graph.succession.changelogs[stage].clone());
         }
         Stream::new(&self.graph, vec![records.merge(graph, changes, Either::Left, Either::Right)])

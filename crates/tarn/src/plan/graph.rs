@@ -30,7 +30,7 @@ use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_plan::edit::{EditError, EditRequest, Prepared};
 use tarn_plan::models::Model;
 use tarn_plan::outline::Outline;
-use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting, Terms};
+use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Renames, Stages, TaskSetting, Terms};
 use tarn_plan::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_plan::shape::Shape;
 use tarn_protocol::VertexId;
@@ -117,8 +117,6 @@ pub(crate) struct Vertex {
     pub reads_watermark: bool,
     /// Whether it has one that holds each record until the watermark passes it.
     pub sorts: bool,
-    /// Whether what such a stage gives goes on to `features`, whose [merge](crate::backlog) must then wait for it.
-    pub sorts_for_features: bool,
     /// Whether it has `features` that go by their records' times, for which [backlogs](crate::backlog) are merged.
     pub wants_order: bool,
     /// For a source whose records come to those unchanged, their times there.
@@ -227,7 +225,7 @@ impl Graph {
         (0..self.vertices.len()).filter(|index| self.vertices[*index].source.is_some()).map(VertexId)
     }
 
-    fn timed_sources(&self) -> impl Iterator<Item = VertexId> {
+    pub fn timed_sources(&self) -> impl Iterator<Item = VertexId> {
         self.sources().filter(|source| self.vertices[source.0].watermarks.is_some())
     }
 
@@ -368,6 +366,9 @@ impl Program for Graph {
                 hints: self.succession.hints.clone(),
                 timers: self.processes.iter().filter(|it| it.1.processing_time).map(|it| it.0.clone()).collect(),
                 changelogs: self.succession.changelogs.clone(),
+                has_whole_changelogs: !self.succession.changelogs.is_empty(),
+                after_lookups: self.after_lookups(),
+                notes: self.succession.compiler.as_ref().map(|it| it.notes()),
                 histories_us: self.succession.histories_us.clone(),
                 models: self.models.iter().map(|model| model.name.clone()).collect(),
             },
@@ -382,7 +383,17 @@ impl Program for Graph {
     }
 
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
-        self.succession.heirs(former)
+        let former = self.succession.renamed(former);
+        let heirs = self.succession.heirs(&former)?;
+        self.check_lookups(&former, &heirs).map(|()| heirs)
+    }
+
+    fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
+        Ok(&self.heirs(former)? | &self.succession.outlived(&self.succession.renamed(former)))
+    }
+
+    fn rename(&self, former: &mut Plan) -> Renames {
+        self.succession.rename(former)
     }
 
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve> {
@@ -391,6 +402,14 @@ impl Program for Graph {
 
     fn table_sources(&self) -> BTreeMap<String, Vec<String>> {
         self.ports.table_sources.clone()
+    }
+
+    fn own_stages(&self, source: &str) -> Vec<String> {
+        self.ports.own_stages.get(source).cloned().unwrap_or_default()
+    }
+
+    fn find_reload_obstacle(&self, stage: &str, meta: &[u8]) -> Result<Option<&'static str>, String> {
+        super::reloading::find_obstacle(self, stage, meta).map_err(|_| "a task's meta is damaged".to_owned())
     }
 
     fn own_code(&self) -> Option<u32> {
@@ -431,6 +450,10 @@ impl Program for Graph {
 
     fn starting_offsets(&self, stage: &str) -> StartingOffsets {
         self.starting_offsets.get(stage).cloned().unwrap_or_default()
+    }
+
+    fn names_starting_offsets(&self, stage: &str) -> bool {
+        self.starting_offsets.contains_key(stage)
     }
 
     fn loaded_from(&self, stage: &str) -> BTreeSet<String> {

@@ -48,7 +48,9 @@ pub struct TestRun {
     /// For each task, the watermark that it has reported since the last even step.
     reported: Vec<Watermark>,
     input_has_ended: bool,
+    is_stopping: bool,
     has_faults: bool,
+    timers_max: Option<u32>,
     outputs: BTreeMap<String, Vec<RawMessage>>,
     clock_us: u64,
     seeds: Xoshiro256PlusPlus,
@@ -80,6 +82,7 @@ impl TestRun {
             let setting = TaskSetting {
                 plan,
                 instance: 0,
+                calls: Default::default(),
                 vertex,
                 index,
                 memory_bytes: usize::MAX,
@@ -101,7 +104,9 @@ impl TestRun {
             watermarks: Watermarks::default(),
             reported: Vec::new(),
             input_has_ended: false,
+            is_stopping: false,
             has_faults: false,
+            timers_max: None,
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
             plan,
@@ -156,6 +161,17 @@ impl TestRun {
     /// # Panics
     /// If the job does not read `stream`, or a header has the reserved name `tarn`.
     pub fn send_message(&mut self, stream: &str, message: &RawMessage) {
+        self.deliver(stream, message, None, None);
+    }
+
+    /// Like [`send_message`](Self::send_message), at a partition and an offset of the test's choice. `gap_end` is
+    /// [that](tarn_plan::program::Fetched::gap_end) of all the partition's messages in the next step.
+    #[doc(hidden)]
+    pub fn send_at(&mut self, stream: &str, message: &RawMessage, place: (u32, u64), gap_end: Option<u64>) {
+        self.deliver(stream, message, Some(place), gap_end);
+    }
+
+    fn deliver(&mut self, stream: &str, message: &RawMessage, place: Option<(u32, u64)>, gap_end: Option<u64>) {
         let (key, mut draft, mut bytes) = (message.key.as_deref(), Draft::default(), Vec::new());
         Raw.encode(message, &mut draft).unwrap_or_else(|error| panic!("{error}"));
         let timestamp_ms = message.timestamp_ms.or(Some(self.clock_us / 1000));
@@ -164,10 +180,16 @@ impl TestRun {
         let mut first_task = 0;
         for vertex in &self.plan.vertices {
             if vertex.source.as_deref() == Some(stream) {
-                let task = first_task + partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
-                let Partition { next_offset: offset, .. } = self.partitions[task as usize];
-                self.partitions[task as usize] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
-                self.inboxes[task as usize].messages.push((offset, bytes.clone()));
+                let of_key = partition_of(key.unwrap_or_default(), vertex.shape.parallelism);
+                let task = (first_task + place.map_or(of_key, |(partition, _)| partition)) as usize;
+                let offset = place.map_or(self.partitions[task].next_offset, |(_, offset)| offset);
+                self.partitions[task] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
+                let inbox = &mut self.inboxes[task];
+                if inbox.messages.is_empty() {
+                    inbox.sent_us = self.clock_us;
+                }
+                inbox.messages.push((offset, bytes.clone()));
+                inbox.gap_end = inbox.gap_end.max(gap_end);
             }
             first_task += vertex.shape.parallelism;
         }
@@ -288,6 +310,7 @@ impl TestRun {
         let Some(event_time) = self.tasks[id.index()].stages().event_time() else { return Vec::new() };
         let inbox = &mut self.inboxes[id.index()];
         inbox.awaits_loading = self.watermarks.loaded().unwrap_or(0) < self.tasks[id.index()].stages().awaited_turn();
+        inbox.timers_max = self.timers_max;
         let is_idle = !inbox.has_records() && self.partitions[id.index()].is_idle(self.clock_us, event_time.idle_after);
         let partition = self.topology.locate(id).1;
         let pace = self.tasks[id.index()].pace(&self.watermarks);
@@ -298,6 +321,8 @@ impl TestRun {
             watermarks.before(&self.topology, id).map(|it| self.tasks[id.index()].stages().restrain(it, watermarks));
         let news = if let Pace::Waiting(news) = pace { news } else { heard };
         inbox.watermark = news.unwrap_or_default();
+        inbox.release_marks =
+            if self.is_stopping { Vec::new() } else { self.tasks[id.index()].stages().release_marks(watermarks) };
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
             inbox.watermark.backlog = tarn_protocol::Backlog::NONE;
