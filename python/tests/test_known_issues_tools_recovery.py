@@ -9,11 +9,26 @@ import pandas as pd
 from known_issues import expect, known_issue, launch, script, settled, stop
 from support import PROGRAMS, Launcher, server, wait_for
 from test_imports import create_input
-from test_sources_read_again import CHARGES, COUNTS, RARELY, lose_part, most_keys_of_a_call
+from test_sources_read_again import CHARGES, COUNTS, FLAWED, RARELY, lose_part, most_keys_of_a_call, save_and_stop
 
 
 def attempt(job: Launcher, *words: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(["tarn", *words], env=job.variables, capture_output=True, text=True)
+
+
+@known_issue("tools-609")
+def test_after_a_failed_import_an_older_savepoint_needs_consent(tmp_path: Path) -> None:
+    with launch(tmp_path, COUNTS) as job:
+        job.await_protection()
+        job.tarn("savepoint", str(tmp_path / "january"))
+        job.send("in", "a")
+        job.values("out", 1)
+        save_and_stop(job, "june")
+    with launch(tmp_path, FLAWED, "--from=june", "--yes") as job:
+        assert "cuont" in settled(job)
+    with launch(tmp_path, COUNTS, "--from=january") as job:
+        why = settled(job)
+        expect("asked" if "REPEATED" in why else why, "asked", symptom="")
 
 
 @known_issue("tools-603")

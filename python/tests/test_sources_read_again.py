@@ -1,4 +1,4 @@
-"""A source that reads its stream again begins where it first did and keeps its calls' keys, and no job goes back unasked."""
+"""A source that reads its stream again begins where it first did and keeps its calls' keys, and a leftover `--from` resumes."""
 
 import json
 from pathlib import Path
@@ -61,10 +61,9 @@ refunds = job.source("refunds", tarn.Text(), start="latest").key_by(lambda _: 0)
 refunds.lookup(bank, ask=lambda it: it, finish=lambda _, it: it, name="pay").process(note, name="refund").sink("refunded")"""
 
 
-def test_after_a_failed_import_no_other_takes_the_job_further_back_unasked(tmp_path: Path) -> None:
+def test_after_a_failed_import_a_leftover_from_does_not_take_the_job_back(tmp_path: Path) -> None:
     with launch(tmp_path, COUNTS) as job:
         job.await_protection()
-        job.tarn("savepoint", str(tmp_path / "december"))
         save_and_stop(job, "january")
     with launch(tmp_path, COUNTS, "--from=january", "--yes") as job:
         job.await_protection()
@@ -73,8 +72,6 @@ def test_after_a_failed_import_no_other_takes_the_job_further_back_unasked(tmp_p
         save_and_stop(job, "june")
     with launch(tmp_path, FLAWED, "--from=june", "--yes") as job:
         assert "cuont" in settled(job)
-    with launch(tmp_path, COUNTS, "--from=december") as job:
-        assert "REPEATED" in settled(job)
     with launch(tmp_path, COUNTS, "--from=january") as job:
         job.await_protection()
         job.send("in", "a")

@@ -1,7 +1,7 @@
 //! Whose outputs a job that starts from a savepoint would write, and what it takes to make them its own.
 
 use super::starts::Afresh;
-use super::{has_never_run, read_record, repeats_unused_import, sources};
+use super::{has_never_run, is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
 use crate::continuity::input_check::{offsets_in, sort, sound_part};
@@ -44,7 +44,7 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
     }
     if record.progress.started {
         record_recovery::vet(job, record).await?;
-        return Ok(if repeats_unused_import(job, record) { Takeover::None } else { Takeover::GoingBack });
+        return Ok(if is_unused_import(record) { Takeover::None } else { Takeover::GoingBack });
     }
     let Err(rival) = persist("look at the job's outputs", || instance.stores.output.vet_new()).await else {
         return Ok(Takeover::None);
