@@ -51,6 +51,7 @@ These were weighed on paper, but for the fourth, whose first two versions the or
 - **That one bit could tell a task's released records from its others.** With a sort of half of a window's results, two stages release in one task: 3 of 150 seeds failed. A record now knows which stage released it.
 - **That a lookup's branch must share a lane with whatever it meets.** One seed in 200 had a sort behind a lookup.
 - **That a released record could tell the next task that the watermark may pass up to its time.** A later record of its lane may be earlier, and would be late. So a watermark takes longer behind each merge.
+- **That seed 540 fails because the sources leave a merge before a long branch has heard its end.** Keeping released records behind the others until the sources were back changed nothing, and was undone.
 - **That the source must log its partitions' ends by the minute** in order to judge a time. It logs one bound in a step whose input has waited, and nothing in a live one.
 
 ## What is left
@@ -58,5 +59,6 @@ These were weighed on paper, but for the fourth, whose first two versions the or
 - **A process among waits.** A stage that gives records both at once and from event-time timers gives a step's records first, and then its timers'. To interleave them, its watermark would have to move with each record.
 - **A quiet partition.** Nothing says for how long it will be quiet, so the end of a merge does not wait for it.
 - **A watermark that goes back,** as when an idle partition wakes, can keep records that were released just before until it has come as far again.
+- **Seed 540** has 2 wrong counts of 215, in every run. A lookup follows a left join, and then come sessions and a union. The lookup says how far the merge has come by its first waiting record, and a later one may have an earlier moment. That cause has not been confirmed.
 - **A stop in a merge** was not attempted again. Sources would have to read up to one horizon.
 - Features behind a job's own `reorder` are not refused. In a catch-up its records come in order, so it holds them only behind a dead letter.
