@@ -16,7 +16,7 @@ Which rows a new frame has counted depends on the steps. So such a frame is only
 | planner | seeds | jobs that failed |
 | --- | --- | --- |
 | That of f3504233 | 80 | 36 |
-| This one | 400 | None, once the oracle was right |
+| This one | 2,500, with 5,000 upgrades and 2,074,494 rows. 1,703 of the upgrades had a loss or a consent that a refusal named, and 2 were refused for good | 0 |
 
 All twelve of its failures on the new planner were its own. A frame of `ROWS` does not get over an accepted loss in any given time, and a new one has gaps where the tasks before it had stopped at different times. A quiet partition kept rows waiting for longer than it allowed. And a row that has waited behind a union has the old version's value, which a frame that starts empty then counts.
 
