@@ -22,12 +22,15 @@ mod prefault;
 mod replica;
 mod restore;
 mod schedule;
+#[cfg(test)]
+mod seeded;
 mod sink;
 mod source;
 mod task;
 
 use anyhow::Result;
 use std::path::PathBuf;
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 use tarn_connectors::retry;
@@ -71,6 +74,7 @@ pub(crate) struct Process {
     fetch_interval: Mutex<Duration>,
     /// When it last heard of a takeover, of any task.
     taken_over_at: Mutex<std::time::Instant>,
+    lease: Arc<tarn_plan::program::Lease>,
     output_limits: sink::limits::LatestLimits,
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<tarn_runtime::net::Ban>>,
@@ -78,7 +82,7 @@ pub(crate) struct Process {
     input_hold: Mutex<Option<(tarn_runtime::net::InputHold, std::time::Instant)>>,
     /// The version of the job's record in the last beat.
     record_version: std::sync::atomic::AtomicU64,
-    checkpointed: tokio::sync::watch::Sender<restore::graft::Checkpointed>,
+    checkpointed: tokio::sync::watch::Sender<restore::Checkpointed>,
     activity: health::watchdog::Activity,
     death_notes: DeathNotes,
     doubts: health::store_probe::Doubts,
@@ -98,6 +102,67 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    fn new(
+        job: Job,
+        me: Member,
+        clock: Clock,
+        dir: PathBuf,
+        models: Arc<models::Library>,
+        (stores, lookups, bulk): (Handle, Handle, threads::Bulk),
+    ) -> Result<(Process, Receiver<inbox::Note>)> {
+        let transfers = threads::runtime("transfers")?;
+        let (inbox, notes) = inbox::Inbox::new()?;
+        let process = Process {
+            disk_space: health::disk_space::DiskSpace::new(&dir)?,
+            disk_probe: health::disk_probe::DiskProbe::start(&dir, job.settings.silence)?,
+            disk_listed: Once::new(),
+            pool: Pool::new(job.state_memory_bytes())?.with_page_cache(job.page_cache_bytes()),
+            read_ahead: source::read_ahead::ReadAhead::new(job.read_ahead_bytes()),
+            local: Arc::new(restore::local_copies::LocalCopies::find(
+                job.settings.dir.join(restore::local_copies::FOLDER),
+                job.program.sieves(),
+            )),
+            stored_files: tarn_state::StoredFiles::new(transfers.clone()).into(),
+            lending: lending::Lending::new(job.usable_memory_bytes()).into(),
+            doubts: health::store_probe::Doubts::default(),
+            snapshots: restore::snapshot_copy::Snapshots::new(job.settings.rebuild_bytes_per_second),
+            uploaded_bytes: Arc::default(),
+            ledger_scans: Default::default(),
+            counters: Counters::default(),
+            pending_metrics: CeilingMutex::default(),
+            health: Mutex::default(),
+            fetch_interval: Mutex::new(job.settings.flush_interval),
+            taken_over_at: Mutex::new(std::time::Instant::now()),
+            lease: tarn_plan::program::Lease::new(job.config().lease()).into(),
+            output_limits: Default::default(),
+            ban: Mutex::default(),
+            death_notes: DeathNotes::find(&job.settings.dir),
+            input_hold: Mutex::default(),
+            record_version: Default::default(),
+            checkpointed: Default::default(),
+            activity: health::watchdog::Activity::default(),
+            clock: clock.restarted(),
+            stores,
+            ledger: threads::ledger_runtime()?,
+            job,
+            me,
+            dir,
+            models,
+            inbox,
+            lookups,
+            transfers,
+            bulk,
+        };
+        Ok((process, notes))
+    }
+
+    /// Tells its files where to read those that are missing.
+    fn share(self) -> Arc<Process> {
+        self.local.folder.set_remote(self.stored_files.clone());
+        self.stored_files.set_holders(self.lending.clone());
+        Arc::new(self)
+    }
+
     /// Adds its disk to those that an erasure must reach.
     fn list_disk(&self) {
         self.disk_listed.call_once(|| {
@@ -129,7 +194,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     stores.block_on(models.preload(&job))?;
     let clock = Clock::start();
     if job.settings.upgrade {
-        stores.block_on(upgrade::await_turn(&job, &clock, true))?;
+        stores.block_on(upgrade::await_turn(&job, &clock, true, || models.preload(&job)))?;
     }
     let settings = &job.settings;
     let (dir, _lock) = stores.block_on(upgrade::take_over(&job, || folder::claim(&settings.dir)))?;
@@ -143,52 +208,10 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pid: std::process::id(),
     };
     tracing::info!("worker {} on host {} is listening at {}", me.name, me.host, me.address);
-    let transfers = threads::runtime("transfers")?;
-    let (inbox, notes) = inbox::Inbox::new()?;
-    let process = Arc::new(Process {
-        disk_space: health::disk_space::DiskSpace::new(&dir)?,
-        disk_probe: health::disk_probe::DiskProbe::start(&dir, job.settings.silence)?,
-        disk_listed: Once::new(),
-        pool: Pool::new(job.state_memory_bytes())?.with_page_cache(job.page_cache_bytes()),
-        read_ahead: source::read_ahead::ReadAhead::new(job.read_ahead_bytes()),
-        local: Arc::new(restore::local_copies::LocalCopies::find(
-            job.settings.dir.join(restore::local_copies::FOLDER),
-            job.program.sieves(),
-        )),
-        stored_files: tarn_state::StoredFiles::new(transfers.clone()).into(),
-        lending: lending::Lending::new(job.usable_memory_bytes()).into(),
-        doubts: health::store_probe::Doubts::default(),
-        snapshots: restore::snapshot_copy::Snapshots::new(job.settings.rebuild_bytes_per_second),
-        uploaded_bytes: Arc::default(),
-        ledger_scans: Default::default(),
-        counters: Counters::default(),
-        pending_metrics: CeilingMutex::default(),
-        health: Mutex::default(),
-        fetch_interval: Mutex::new(job.settings.flush_interval),
-        taken_over_at: Mutex::new(std::time::Instant::now()),
-        output_limits: Default::default(),
-        ban: Mutex::default(),
-        death_notes: DeathNotes::find(&job.settings.dir),
-        input_hold: Mutex::default(),
-        record_version: Default::default(),
-        checkpointed: Default::default(),
-        activity: health::watchdog::Activity::default(),
-        clock: clock.restarted(),
-        stores: stores.clone(),
-        ledger: threads::ledger_runtime()?,
-        job,
-        me,
-        dir,
-        models,
-        inbox,
-        lookups,
-        transfers,
-        bulk,
-    });
+    let (process, notes) = Process::new(job, me, clock, dir, models, (stores.clone(), lookups, bulk))?;
+    let process = process.share();
     let local = process.local.clone();
-    local.folder.set_remote(process.stored_files.clone());
-    process.stored_files.set_holders(process.lending.clone());
-    threads::before_dying(move |reason| local.warn_successor(reason));
+    threads::before_dying(move |_| local.warn_successor());
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());
     prefault::start(process.clone())?;

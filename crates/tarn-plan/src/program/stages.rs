@@ -65,6 +65,9 @@ pub trait Inheriting {
     fn with_types_of(&self, meta: &[u8], others: &[bytes::Bytes], heirs: &BTreeSet<String>)
     -> Result<Vec<u8>, Failure>;
 
+    /// A stopped task's `meta`, with its stages [renamed](super::Program::rename).
+    fn renamed(&self, meta: &[u8], renames: &super::Renames) -> Result<Vec<u8>, Failure>;
+
     /// Holds a checkpoint that other code has made, and that this is to replay from, against what no plan shows. Gives the
     /// meta to restore.
     fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure>;
@@ -118,7 +121,7 @@ pub trait Asking {
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
 
-    /// Whether some lookup has more calls to make than it may have under way.
+    /// Whether some lookup has more calls to make than it may have under way, in all or for one key.
     fn has_queued_calls(&self) -> bool;
 
     /// Whether any record waits for the answer to a lookup.

@@ -29,6 +29,18 @@ fn records_hardly_wait_for_new_standbys() {
     }
 }
 
+/// wide-501. Only a primary has its task's state as of a checkpoint's cut, so nobody else can upload its part.
+#[test]
+#[should_panic(expected = "the checkpoint was given up")]
+fn a_checkpoint_outlives_the_death_of_a_primary_that_owes_a_part() {
+    let (mut sim, checkpoint, _) = checkpoints::start();
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_next(Moment::Checkpoint);
+    let complete = sim.record().progress.checkpoint;
+    sim.finish();
+    assert!(complete == checkpoint, "the checkpoint was given up");
+}
+
 /// state-49. Members are admitted only as cuts complete, and a restore has none. So the lost tasks go to the survivors, though an
 /// empty machine is back long before their downloads end.
 #[test]
@@ -86,4 +98,22 @@ fn a_rollback_does_not_wait_for_its_downloads() {
 fn a_job_with_tiny_limits_works_off_its_backlog_by_the_deadline() {
     let failure = tarn_sim::Trial { local: true, ..Default::default() }.run(2_100_150_788).failure;
     assert!(failure.is_none(), "{failure:?}");
+}
+
+/// core-509. A rollback replays only through a tick that a sink has stored, and only the frontier vouches for every step
+/// below such a tick. So a write waits for the frontier, and that for every worker.
+#[test]
+#[should_panic(expected = "writes waited")]
+fn under_local_finality_a_write_waits_only_for_the_workers_that_its_record_passes_through() {
+    let mut setup = Setup { makes_calls: true, ..graph(&[(&[], false), (&[0], true), (&[], false), (&[2], true)]) };
+    (setup.config.finality, setup.config.silence) = (tarn_protocol::Finality::Local, Duration::from_secs(5));
+    setup.config.adapts_silence = false;
+    let mut sim = Sim::protected(setup);
+    sim.pause(sim.primary(TaskId(2)));
+    sim.run_for_millis(300);
+    let committed = sim.committed();
+    sim.take_traffic();
+    sim.run_for_millis(700);
+    assert!(sim.committed() > committed, "the other branch goes on");
+    assert!(sim.take_traffic().calls > 0, "writes waited for a worker of another branch");
 }

@@ -5,7 +5,7 @@
 
 use super::exchange::{Exchange, Put, READS_AT_ONCE};
 use super::heirs::first_id_since;
-use super::lazy_copy::LazyCopy;
+use super::keeper::Holder;
 use super::salvage::meta_of_lost;
 use super::salvage::siblings::{broadcast_stages, sound_sibling};
 use crate::Process;
@@ -39,10 +39,12 @@ struct Heir {
     process: Arc<Process>,
     instance: Instance,
     role: Role,
+    keeper: Holder,
     former: Plan,
     is_same_logic: bool,
     is_same_code: bool,
     stages: BTreeSet<String>,
+    renames: tarn_plan::program::Renames,
     stopping_point: Tick,
     repairs: Repairs,
     /// That of a lazy copy. Sifting goes on when its role has ended, and its reads must not fail then.
@@ -61,17 +63,17 @@ struct Inheritance {
 pub(crate) async fn inherit(
     process: Arc<Process>,
     instance: Instance,
-    role: Role,
+    (role, keeper): (Role, Holder),
     former_job: String,
     maker: Option<Version>,
     at: SnapshotId,
     repairs: Repairs,
 ) {
-    let (restoring, mut lazy) = (process.stored_files.note_restore(), None);
-    let id = first_id_since((at.instance, instance.generation), role.task);
+    let _restoring = process.stored_files.note_restore();
     let work = async {
-        let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
-        let stages = process.job.program.heirs(&former)?;
+        let mut former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
+        let renames = process.job.program.rename(&mut former);
+        let stages = process.job.program.heirs_of_rows(&former)?;
         let is_same_logic = maker.is_some_and(|it| it.logic == process.job.build().version().logic)
             && former.version == process.job.plan.version
             && !is_import(&former);
@@ -83,34 +85,31 @@ pub(crate) async fn inherit(
             process: process.clone(),
             instance,
             role,
+            keeper,
             former,
             is_same_logic,
             is_same_code,
             stages,
+            renames,
             stopping_point: at.tick,
             repairs,
             part: Arc::default(),
         }
-        .gather(at, &mut lazy)
+        .gather(at)
         .await
     };
-    let halt = |reason| process.inbox.post(Note::Halt(role, reason_to_halt(&former_job, reason)));
     match work.await {
         Ok(Inheritance { state, meta }) => {
             process.inbox.post(Note::Loaded(role, Box::new(state)));
             process.inbox.done(Event::Inherited { primary: role, meta });
         }
-        Err(reason) => return halt(reason),
-    }
-    drop(restoring);
-    if let Some(lazy) = lazy {
-        lazy.fill(&process, id).await.unwrap_or_else(halt);
+        Err(reason) => process.inbox.post(Note::Halt(role, reason_to_halt(&former_job, reason))),
     }
 }
 
 impl Heir {
     /// Fetches what each forebear has left while the one before is sifted, on a thread of its own because stages cannot move.
-    async fn gather(self, checkpoint: SnapshotId, lazy: &mut Option<LazyCopy>) -> Result<Inheritance, Halt> {
+    async fn gather(self, checkpoint: SnapshotId) -> Result<Inheritance, Halt> {
         let (vertex, index) = self.process.job.topology.locate(self.role.task);
         let mut forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
         let is_lost = |task| self.repairs.lost_states.contains(&task) || self.repairs.lost_parts.contains(&task);
@@ -153,7 +152,7 @@ impl Heir {
             } else {
                 let (state, meta) = match dealt.remove(&forebear.task) {
                     Some(loaded) => loaded,
-                    None if self.is_sole(forebear, &forebears) => self.load_sole(forebear, checkpoint, lazy).await?,
+                    None if self.is_sole(forebear, &forebears) => self.load_sole(forebear, checkpoint).await?,
                     None => self.load(forebear, checkpoint).await?,
                 };
                 place.send((*forebear, state, meta, None));
@@ -225,15 +224,11 @@ impl Heir {
         all.len() == 1 && forebear.is_replaced && lost_states.is_empty() && lost_parts.is_empty() && !has_broadcast()
     }
 
-    /// As [`load`](Heir::load), but it may leave the files to a `lazy` copy.
-    async fn load_sole(
-        &self,
-        forebear: &Forebear,
-        checkpoint: SnapshotId,
-        lazy: &mut Option<LazyCopy>,
-    ) -> Result<(State, Bytes), Halt> {
+    /// As [`load`](Heir::load), but it may leave the files to the task's keeper.
+    async fn load_sole(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), Halt> {
         let transfer = self.process.pending_metrics.with(|it| it.begin(self.role.task, Work::Restore));
-        let (heir, ids) = (self.clone(), (self.role.task, SnapshotId { task: forebear.task, ..checkpoint }));
+        let own = first_id_since((checkpoint.instance, self.instance.generation), self.role.task);
+        let (heir, ids) = (self.clone(), (SnapshotId { task: forebear.task, ..checkpoint }, own));
         let reads_no_rows = async move |part: Bytes| {
             let Ok(meta) = meta_at_rest(&part).and_then(|meta| open_meta(&meta)) else { return false };
             let judge = move || {
@@ -243,8 +238,9 @@ impl Heir {
             };
             tokio::task::spawn_blocking(judge).await.unwrap_or_else(|panic| die(panic))
         };
-        let ((state, part), copy) = load_lazily(&self.process, &self.instance, ids, &transfer, reads_no_rows).await?;
-        *lazy = copy.inspect(|copy| _ = self.part.set(copy.part.clone()));
+        let ((state, part), held) =
+            load_lazily(&self.process, &self.instance, ids, &self.keeper, &transfer, reads_no_rows).await?;
+        held.into_iter().for_each(|held| _ = self.part.set(held));
         Ok((state, meta_at_rest(&part)?))
     }
 
@@ -269,6 +265,7 @@ impl Heir {
         let deal = move |put: Put<'_>| {
             let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
             let (version, heirs, its_meta) = (heir.former.version, &heir.stages, open_meta(&meta)?.stages);
+            let its_meta = stages.renamed(&its_meta, &heir.renames).map_err(stop_job)?;
             let (hints, is_same_code) = (&heir.former.terms.hints, heir.is_same_code);
             stages
                 .deal(Legacy { version, is_same_code, hints, heirs, meta: &its_meta, state: &mut state }, put)
@@ -287,7 +284,7 @@ impl Heir {
         mut types: Vec<Bytes>,
     ) -> Result<Inheritance, Halt> {
         let has_other_logic = self.has_other_logic();
-        let Heir { process, instance, role, former, is_same_code, stages: heirs, part: _part, .. } = self;
+        let Heir { process, instance, role, former, is_same_code, stages: heirs, renames, part: _part, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
         let start = setting.plan.vertices[setting.vertex.0].stages.first().and_then(|it| former.starts.get(it));
@@ -310,6 +307,7 @@ impl Heir {
                 types.clear();
                 continue;
             }
+            let its_meta = stages.renamed(&its_meta, &renames).map_err(stop_job)?;
             let its_meta = stages.with_types_of(&its_meta, &std::mem::take(&mut types), &heirs).map_err(stop_job)?;
             let (version, hints) = (former.version, &former.terms.hints);
             let heirs = if siblings.contains(&forebear.task) { &broadcast } else { &heirs };

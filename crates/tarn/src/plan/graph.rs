@@ -30,7 +30,7 @@ use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_plan::edit::{EditError, EditRequest, Prepared};
 use tarn_plan::models::Model;
 use tarn_plan::outline::Outline;
-use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting, Terms};
+use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Renames, Stages, TaskSetting, Terms};
 use tarn_plan::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_plan::shape::Shape;
 use tarn_protocol::VertexId;
@@ -365,6 +365,9 @@ impl Program for Graph {
                 hints: self.succession.hints.clone(),
                 timers: self.processes.iter().filter(|it| it.1.processing_time).map(|it| it.0.clone()).collect(),
                 changelogs: self.succession.changelogs.clone(),
+                has_whole_changelogs: !self.succession.changelogs.is_empty(),
+                after_lookups: self.after_lookups(),
+                notes: self.succession.compiler.as_ref().map(|it| it.notes()),
                 histories_us: self.succession.histories_us.clone(),
                 models: self.models.iter().map(|model| model.name.clone()).collect(),
             },
@@ -379,7 +382,17 @@ impl Program for Graph {
     }
 
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
-        self.succession.heirs(former)
+        let former = self.succession.renamed(former);
+        let heirs = self.succession.heirs(&former)?;
+        self.check_lookups(&former, &heirs).map(|()| heirs)
+    }
+
+    fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
+        Ok(&self.heirs(former)? | &self.succession.outlived(&self.succession.renamed(former)))
+    }
+
+    fn rename(&self, former: &mut Plan) -> Renames {
+        self.succession.rename(former)
     }
 
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve> {
@@ -388,6 +401,14 @@ impl Program for Graph {
 
     fn table_sources(&self) -> BTreeMap<String, Vec<String>> {
         self.ports.table_sources.clone()
+    }
+
+    fn own_stages(&self, source: &str) -> Vec<String> {
+        self.ports.own_stages.get(source).cloned().unwrap_or_default()
+    }
+
+    fn find_reload_obstacle(&self, stage: &str, meta: &[u8]) -> Result<Option<&'static str>, String> {
+        super::reloading::find_obstacle(self, stage, meta).map_err(|_| "a task's meta is damaged".to_owned())
     }
 
     fn own_code(&self) -> Option<u32> {
@@ -428,6 +449,10 @@ impl Program for Graph {
 
     fn starting_offsets(&self, stage: &str) -> StartingOffsets {
         self.starting_offsets.get(stage).cloned().unwrap_or_default()
+    }
+
+    fn names_starting_offsets(&self, stage: &str) -> bool {
+        self.starting_offsets.contains_key(stage)
     }
 
     fn loaded_from(&self, stage: &str) -> BTreeSet<String> {

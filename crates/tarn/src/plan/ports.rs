@@ -19,6 +19,8 @@ pub(crate) struct Ports {
     pub stateful: BTreeSet<usize>,
     /// Those at which a stage takes a changelog.
     pub changelogs: BTreeSet<usize>,
+    /// Those at which an as-of join takes the changes of its table.
+    pub versions: BTreeSet<usize>,
     /// Those that a stage reads which goes by the watermark.
     pub timed_inputs: BTreeSet<usize>,
     /// Those that a stage reads, or a `reorder` writes, which goes by the read mark.
@@ -37,6 +39,10 @@ pub(crate) struct Ports {
     pub ways: Ways,
     /// See [`Program::table_sources`](tarn_plan::program::Program::table_sources).
     pub table_sources: BTreeMap<String, Vec<String>>,
+    /// See [`Program::own_stages`](tarn_plan::program::Program::own_stages).
+    pub own_stages: BTreeMap<String, Vec<String>>,
+    /// Those of the `stateful` that such a stage writes.
+    pub kept_by_sources: BTreeSet<usize>,
 }
 
 pub(crate) struct Link {
@@ -91,6 +97,12 @@ impl Ports {
         earlier
     }
 
+    /// The `key_by`s from which records come to `port` as they are.
+    pub fn keys_of(&self, port: usize) -> Vec<AnyKeyOf> {
+        let earlier = self.unchanged_up_to(port);
+        self.links.iter().filter(|link| earlier.contains(&link.to)).filter_map(|link| link.key_of.clone()).collect()
+    }
+
     /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.
     pub fn sources_of<T>(&self, feeds: &[Feed<T>], is_barred: impl Fn(&usize) -> bool) -> BTreeSet<VertexId> {
         self.sources_up_to(feeds.iter().map(|feed| (feed.port.number, feed.port.vertex)), is_barred)
@@ -132,6 +144,11 @@ impl Ports {
         let mut later = BTreeSet::from([port]);
         self.links.iter().for_each(|link| later.extend(later.contains(&link.from).then_some(link.to)));
         !later.is_disjoint(others)
+    }
+
+    /// Whether no state lies between the sources and `port`, but for that of the sources' own stages.
+    pub fn follows_no_state(&self, port: usize) -> bool {
+        (&self.up_to(port) & &self.stateful).is_subset(&self.kept_by_sources)
     }
 
     /// Whether the records at `port` come from sources, and go on to be a changelog, with no stage that has state on the way.

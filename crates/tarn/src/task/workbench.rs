@@ -39,6 +39,7 @@ impl Bench {
         let setting = TaskSetting {
             plan,
             instance: 0,
+            calls: Default::default(),
             vertex: VertexId(vertex),
             index: 0,
             memory_bytes: usize::MAX,
@@ -62,7 +63,7 @@ impl Bench {
             (self.state(), StepOutput { channels: vec![Vec::new()], ..StepOutput::default() });
         let message = tarn_connectors::Message { timestamp_ms: Some(1), ..tarn_connectors::Message::new(None, value) };
         let input = StepInput {
-            messages: &[Fetched { partition: 0, offset: 0, message, is_truncated: false }],
+            messages: &[Fetched { partition: 0, offset: 0, message, is_truncated: false, gap_end: None }],
             origin,
             ..nothing()
         };
