@@ -29,6 +29,16 @@ What is released bears its event time too, so the changes of a table can wait un
 
 A task takes a step for each instant that it releases, where it took one for each round. So do the tasks behind it. `--clock-step` rounds releases too, and so gives the batches back.
 
+These are processor seconds for 150,000 rows in one Python process, before and after in turn. Both builds had little optimisation and the machine was overloaded, so they show only that the cost is modest.
+
+| job | before | after |
+| --- | --- | --- |
+| `key_by`, `map` | 3.0, 3.7, 4.0 | 4.0, 3.4, 3.6 |
+| With a sort between | 4.9, 3.7, 3.9 | 4.9, 4.1, 4.3 |
+| The same with `--clock-step 1m` | 3.5, 3.7, 3.6 | 2.9, 3.7, 3.8 |
+
+A `map_batch` behind a sort now gets one record for each call, as it does before one. That was not timed.
+
 ## What is still open
 
 A real service's answers leave with the moment that their task has reached. So the clock behind one is too late, and features after a later `key_by` are refused unless a sort comes between.

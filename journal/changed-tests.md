@@ -857,4 +857,4 @@ Somebody who wrote none of them read every change to an existing test between th
 
 | test | change | why |
 | --- | --- | --- |
-| The oracle's `in_a_backfill` | Its three exclusions are gone. A backfill that is refused for a lookup must pass with a stub. A record must meet exactly the table's row of its own time | Stricter. The live reference meets a table one lag later, which is not what a backfill promises |
+| The oracle's `in_a_backfill` | Its three exclusions are gone. A backfill that is refused for a lookup must pass with a stub. A record must meet exactly the table's row of its own time, with or without the change that its own message makes | Stricter. The live reference meets a table one lag later, which is not what a backfill promises |

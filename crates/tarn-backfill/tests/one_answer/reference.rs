@@ -126,7 +126,7 @@ impl Reference {
             .then(|| format!("{} records for {}, and {} are late", got.len(), expected.len(), outputs.late_count))
     }
 
-    fn wrong(&self, Probe { stream, kind, .. }: &Probe, outputs: &Outputs) -> Option<String> {
+    fn wrong(&self, Probe { stream, kind, trail, .. }: &Probe, outputs: &Outputs) -> Option<String> {
         let (empty, mut wrong) = (BTreeMap::new(), Vec::new());
         let [expected, got] = [&self.outputs, outputs].map(|it| it.answers.get(stream).unwrap_or(&empty));
         if *kind == Kind::Delay {
@@ -141,8 +141,10 @@ impl Reference {
                 Kind::Clock => since_start(clock_us, outputs).abs_diff(moment_us) <= SECOND_US,
                 Kind::Row if outputs.changes.is_some() => {
                     let Event { key, at_us, .. } = got[place].event;
-                    let mut changes = outputs.changes.iter().flatten();
-                    value == changes.rfind(|it| it.key == key && it.at_us <= at_us).map(|it| it.at_us)
+                    let changes = || outputs.changes.iter().flatten().filter(|it| it.key == key);
+                    let row_by = |time_us| changes().rfind(|it| it.at_us <= time_us).map(|it| it.at_us);
+                    // One message may be both a record and a change, and those two have no order, live either.
+                    value == row_by(at_us) || !trail.has_waited && value == row_by(at_us - 1)
                 }
                 Kind::Row => {
                     let rows_us = [(value, outputs), (own.value, &self.outputs)];
