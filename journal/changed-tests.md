@@ -871,8 +871,10 @@ Somebody who wrote none of them read every change to an existing test between th
 | `test_just_the_valid_objects_are_read_and_as_python_reads_them` | Its model ignores spaces and hyphens in names, and expects a dead letter for an object with fields and neither column | Those are [the reader's rules](one-reader.md) now. Its messages and its seed are the same |
 | The tests of clients-603 and 604 | They have moved to `test_foreign_writers.py`, and must pass | Stricter. They have a sink, and lists and nested messages, too |
 
+
 ## Backfills
 
 | test | change | why |
 | --- | --- | --- |
 | The oracle's `in_a_backfill` | Its three exclusions are gone. A backfill that is refused for a lookup must pass with a stub. A record must meet exactly the table's row of its own time | Stricter. The live reference meets a table one lag later, which is not what a backfill promises |
+| The oracle's `in_a_backfill` | Its three exclusions are gone. A backfill that is refused for a lookup must pass with a stub. A record must meet exactly the table's row of its own time, with or without the change that its own message makes | Stricter. The live reference meets a table one lag later, which is not what a backfill promises |
