@@ -1,4 +1,4 @@
-"""Open bugs of leases, and of the keys that several runs share; see docs/known-issues.md."""
+"""A write outlasts an outage of Tarn's own, and an earlier run's attempt under the same key."""
 
 import contextlib
 import json
@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import duckdb
-from known_issues import expect, known_issue, launch, script
+from known_issues import launch, script
 from support import PROGRAMS, wait_for
 
 CHARGES = """
@@ -47,7 +47,6 @@ def bank(status_of: Callable[[int], int]) -> Iterator[tuple[str, list[tuple[str,
             server.shutdown()
 
 
-@known_issue("writes-701")
 def test_a_backfill_that_is_run_again_doubts_a_conflict_with_its_earlier_run(tmp_path: Path) -> None:
     """The bank is at work on the first attempt until it has answered the second with 409."""
     is_done = threading.Event()
@@ -71,10 +70,9 @@ def test_a_backfill_that_is_run_again_doubts_a_conflict_with_its_earlier_run(tmp
         subprocess.run(command, cwd=tmp_path, check=True)
     assert len(set(seen)) == 1
     [(outcome,)] = duckdb.execute(f"SELECT value FROM '{tmp_path}/out/*.parquet'").fetchall()
-    expect(int(outcome), 1, symptom=409)
+    assert int(outcome) == 1
 
 
-@known_issue("writes-702")
 def test_a_write_does_not_time_out_while_its_retry_waits_for_the_lease(tmp_path: Path) -> None:
     """The bank loses its first answer while the leader is paused, and would answer any other attempt at once."""
     leaders: list[int] = []
@@ -98,4 +96,4 @@ def test_a_write_does_not_time_out_while_its_retry_waits_for_the_lease(tmp_path:
         leaders += [int(line.split()[0]) for line in children.splitlines() if "coordinator" in line.split()]
         assert leaders
         job.send("in", 1)
-        expect(job.values("out", 1), [1], symptom=[-1])
+        assert job.values("out", 1) == [1]
