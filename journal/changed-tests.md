@@ -827,10 +827,12 @@ Somebody who wrote none of them read every change to an existing test between th
 | test | change | why |
 | --- | --- | --- |
 | `test_a_true_conflict_of_a_call_that_a_crash_cut_off_is_tried_again_and_then_counts` | The job is cancelled and resumed with a timeout of 10 s and one attempt. It had a crash, ten minutes and four attempts | It pinned core-508, since it took the last of four doubted 409s for the answer. It still asks for the 409, after at least four more attempts |
-| `test_charges.py` | Its three payments have three keys, where the first and the third shared one | It needs three writes open at once, and a key now has only one |
+| `test_charges.py` | Its three open payments have three keys, where the first and the third shared one. Two more wait behind the first two | It needs three writes open at once, and a key now has only one. A second reader found it weaker without the two that wait |
 | The shadow in `test_beginnings.py`, whose key must differ | It is given `--allow-writes` | A shadow now makes no write without that |
 | The simulator's `--calling` | A released call is made at the end of a round in which the worker has its lease | So every seed checks that the lease comes back |
 | The audit's service and `check.writes` | The service answers 409 while it is at work, and each key's order is checked | Stricter |
+
+A second reader found three gaps, which remain. The test of a true conflict no longer has a rollback under a leader that survives. The simulator judges a call that is released too early only if its worker then has a lease. The audit does not record attempts that were answered 409.
 
 ## Rows that wait through an upgrade
 

@@ -75,6 +75,13 @@ A Python job takes about 4 s to start and stop, of which two fifths are the inte
 
 On two cores `make test` has run only on a toy workspace. By the sums above it takes about four hours there.
 
+## A third round: room for the fault cases
+
+**The problem.** Whole runs failed now and then, each by one test. A fault case fails if a sound worker is starved, and a whole cluster had four cores, while two compilers ran among the suites.
+
+Now a cluster case has eight cores, and a local case four. `tarn/jobs` and the test that compiles a new project are built in the first stage, so nothing compiles beside a suite. That takes back two rows of the table above. No case's limits, timing or load have changed.
+Two of the causes were in Tarn and not in the tests: [locks that the event loop shared with threads of low priority](priority-inversion.md), and checkpoints that kept an erased key's frames.
+
 ## `make perf`
 
 An edit in the runtime took three minutes to reach a benchmark. The profile `perf` is `release` with incremental compilation and 256 units, and the target builds only Kestrel, `tarn` and `tarn-bench`.

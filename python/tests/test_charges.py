@@ -78,6 +78,8 @@ def test_no_failure_changes_a_charge_that_has_been_made(tmp_path: Path, way: str
         for number, fault in enumerate(faults, start=1):
             workers = job.await_protection()["workers"]
             begin_charge(job, tmp_path, number)
+            # It has the same key, and so waits for its turn through the failures.
+            job.send("in", number + 3)
             for worker in workers if fault == "rollback" else [chance.choice(workers)]:
                 os.kill(worker["pid"], signal.SIGKILL)
             await_newcomer(job, workers)
@@ -89,7 +91,7 @@ def test_no_failure_changes_a_charge_that_has_been_made(tmp_path: Path, way: str
         await_failure(job, "ZeroDivisionError")
     (tmp_path / "broken").unlink()
     with launch(tmp_path, WAYS[way] + "\nMENDED = True", *flags, parallelism=2) as job:
-        check(job, tmp_path, 3)
+        check(job, tmp_path, 5)
         stop(job)
 
 
