@@ -132,7 +132,8 @@ def save(folder: Path) -> None:
         launcher.send("payments", *map(payment, range(SAVED_AT)))
         assert_scores(launcher, range(SAVED_AT))
         launcher.send("checks", *map(request, range(SAVED_AT)))
-        wait_for(lambda: len(list(folder.glob("call-*"))) == SAVED_AT)
+        # A key makes one write at a time, so its other records wait for their turn.
+        wait_for(lambda: len(list(folder.glob("call-*"))) == CARDS)
         launcher.tarn("savepoint", str(folder / "savepoint"))
         # A stop waits for the answers, so only the savepoint has lookups that wait.
         (folder / "open").touch()
