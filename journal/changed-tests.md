@@ -799,7 +799,7 @@ Somebody who wrote none of them read every change to an existing test between th
 | test | change | why |
 | --- | --- | --- |
 | `lenders-erased` | It waits for the erasure to succeed, and then looks for loans again, where it had killed the command | Stricter. It allows four minutes for the slow copies, where the check that was dropped had a command's usual patience. It has not been run since |
-| The console's test of a waiver | It looks for the kind of failure, and no longer for the error's words | A waiver [no longer keeps those](bugs/tools-506-a-waiver-quoted-a-key.md) |
+| The console's test of a waiver, and `a_replay_that_differs_is_given_up_only…` | They look for the kind of failure, and no longer for the error's words | A waiver [no longer keeps those](bugs/tools-506-a-waiver-quoted-a-key.md) |
 | The expected failures of tools-601, 602, 609 and 610 | They are in `test_sources_read_again.py`, and accept no refusal or warning in place of the right result | Stricter, since those bugs are mended |
 | That of tools-603 | It requires the warning, which no longer excuses new keys | Stricter |
 

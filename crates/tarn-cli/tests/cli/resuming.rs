@@ -215,7 +215,7 @@ fn a_replay_that_differs_is_given_up_only_with_consent_to_that_very_failure() {
     let fourth = site.start("fragile", "--release 2");
     site.visit_and_assert(&fourth, &[1, 2, 2, 3, 4]);
     let status = outcome(&mut fourth.tarn("status"), "").unwrap();
-    assert!(status.contains("without replay, after: stage \"count\"") && status.contains("10 to 19"), "{status}");
+    assert!(status.contains("without replay, after: the job failed") && status.contains("10 to 19"), "{status}");
 }
 
 #[test]
