@@ -880,3 +880,8 @@ A second reader found three gaps, which remain. The test of a true conflict no l
 | --- | --- | --- |
 | The oracle's `in_a_backfill` | Its three exclusions are gone. A backfill that is refused for a lookup must pass with a stub. A record must meet exactly the table's row of its own time | Stricter. The live reference meets a table one lag later, which is not what a backfill promises |
 | The oracle's `in_a_backfill` | Its three exclusions are gone. A backfill that is refused for a lookup must pass with a stub. A record must meet exactly the table's row of its own time, with or without the change that its own message makes | Stricter. The live reference meets a table one lag later, which is not what a backfill promises |
+
+## A race in a test of `tarn recover`
+
+`its_task_is_given_up_also_by_a_worker_that_has_never_met_the_block` killed a failed job's only worker, and then ran `tarn recover`. The launcher replaces a worker after 200 ms, which starts the job again, and the command then rightly refuses. In one whole run it came too late.
+The test now consents while the old worker is paused, and kills it afterwards. The task is still opened by a worker that has never met the block, and the counts that it asks for are the same.

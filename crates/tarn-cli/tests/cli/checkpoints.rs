@@ -301,8 +301,11 @@ fn its_task_is_given_up_also_by_a_worker_that_has_never_met_the_block() {
     // As when the worker that has noticed it is replaced, or has tidied up and is then restarted.
     signal(worker, Signal::STOP);
     let _ = fs::remove_file(dir.path().join("worker-1/state/suspect"));
+    // The consent comes first, since a new worker would start the job again, which ends the failure that it is for.
+    let proposal: Value = serde_json::from_slice(&launcher.post_to_leader("/admin/recover").1).unwrap();
+    assert!(proposal["message"].as_str().unwrap().contains(BAD_BLOCK), "{proposal}");
+    assert!(launcher.post_to_leader(proposal["again"].as_str().unwrap()).0 < 300);
     signal(worker, Signal::KILL);
-    launcher.recover_from(BAD_BLOCK);
     launcher.await_state("running");
     // Each page has been visited twice, but task 2 has given up the first visits to its own.
     let counts = eventually("every page is counted again", || {
