@@ -116,7 +116,7 @@ impl Launcher {
     }
 
     /// Asks again for as long as no coordinator leads.
-    fn post_to_leader(&self, path: &str) -> (u16, Vec<u8>) {
+    pub(crate) fn post_to_leader(&self, path: &str) -> (u16, Vec<u8>) {
         eventually("a leader answers", || {
             Some(self.request(&format!("POST {path}"), &[], b"")).filter(|it| it.0 != 503)
         })
