@@ -1,0 +1,11 @@
+# upgrades-706: two spellings of a key's field have two orders
+
+**Found by** a test of a Python endpoint with real processes, at 28064712. It is open.
+
+**Showed.** The requests went to `key_by("card_id")`, and every second one of a card spelt that field `cardId`. Eight were `stored` one after another while the workers were paused. They were processed in the order 1, 3, 5, 7, 0, 2, 4, 6. With one spelling they keep their order.
+
+**Cause.** The job's reader now [takes any spelling](../one-reader.md), and so the gateway accepts such a request. But it looks for the field of `order_by` by its exact name, and stores a request without it under the key `all`, which may be in another partition.
+
+**Likely fix.** Find that field by `meant_by`, as the reader does.
+
+**Test.** `test_a_cards_requests_are_stored_in_one_order_however_they_spell_its_field` in `python/tests/test_known_issues_edits_7.py`, which is expected to fail.
