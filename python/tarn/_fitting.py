@@ -80,6 +80,11 @@ class Fitting:
     def __init__(self, declared: Declared, former: Outline | None, *, is_key: bool = False) -> None:
         self._declared, self._is_lenient, self._is_key = declared, former is None, is_key
         self.changed = {part for part, words in declared.outline.items() if former is None or former.get(part) != words}
+        # Plans of stored format 28 and earlier have none of a class's hints if one could not be evaluated.
+        noted = {part.rpartition(".")[0] for part in former or ()}
+        for cls, fields in declared.fields.items() if former else ():
+            if cls.__qualname__ not in noted and _hints.has_unknown_hint(cls):
+                self.changed -= {f"{cls.__qualname__}.{name}" for name in fields}
         self._known_members: dict[int, tuple[Any, list[tuple[type, tuple[Any, ...]]]]] = {}
 
     def misfit(self, value: object) -> str | None:

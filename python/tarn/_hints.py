@@ -168,6 +168,14 @@ def of_fields(cls: Any) -> dict[str, Any]:
     return hints
 
 
+def has_unknown_hint(cls: type) -> bool:
+    try:
+        typing.get_type_hints(cls)
+    except Exception:
+        return True
+    return False
+
+
 def written_in(cls: type) -> dict[str, Any]:
     """The hints of the class itself, as they are written."""
     if sys.version_info >= (3, 14):

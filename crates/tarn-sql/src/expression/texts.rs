@@ -16,8 +16,9 @@ const SPACES: &str = " \u{a0}\u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{
 
 /// Of the spellings that Arrow takes, those that DuckDB takes too.
 static BOOLEAN: LazyLock<Regex> = LazyLock::new(|| valid("(?i-u)^(t|true|y|yes|1|f|false|n|no|0)$"));
-static TIME: LazyLock<Regex> =
-    LazyLock::new(|| valid(r"(?-u)^\s*\d+-\d\d?-\d\d?([T ]\d\d:\d\d:[0-5]\d(\.\d+)?(Z| ?[+-][\d:]+| [\w/+-]+)?)?\s*$"));
+static TIME: LazyLock<Regex> = LazyLock::new(|| {
+    valid(r"(?-u)^\s*\d+-\d\d?-\d\d?([T ]\d\d:\d\d(Z|:[0-5]\d(\.\d+)?(Z| ?[+-][\d:]+| [\w/+-]+)?)?)?\s*$")
+});
 
 fn valid(pattern: &str) -> Regex {
     Regex::new(pattern).expect("it is valid")

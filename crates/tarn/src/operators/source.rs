@@ -130,7 +130,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                     let is_from_future = event_us.is_some_and(is_ahead);
                     if let Some((backlog, index)) = self.backlog.as_ref().zip(tag.rank.input()) {
                         let before = self.partitions.as_ref().and_then(|partitions| partitions.get(&partition));
-                        backlog.borrow_mut().note(step, index, &record, event_us, before.map_or(0, |it| it.time_us));
+                        let moment_us = if is_from_future { Some(came_us(step, fetched)) } else { event_us };
+                        backlog.borrow_mut().note(step, index, &record, moment_us, before.map_or(0, |it| it.time_us));
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();

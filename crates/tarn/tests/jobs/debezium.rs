@@ -263,14 +263,14 @@ fn a_text_that_reads_as_a_placeholder_is_kept_where_nothing_can_have_been_left_o
     let write = |op, lsn, after: &Value| of_postgres(op, lsn, after.clone(), Value::Null);
     let in_full = of_postgres("u", 20, odd.clone(), json!({"before": plain}));
     assert_eq!(values::<String>("", [write("r", 1, &odd)]).unwrap(), [UNCHANGED]);
-    assert_eq!(values::<String>("", [write("c", 1, &odd)]).unwrap(), [UNCHANGED]);
     assert_eq!(values::<String>("", [write("c", 1, &plain), in_full]).unwrap(), ["plain", UNCHANGED]);
 
     // With REPLICA IDENTITY USING INDEX, `before` has defaults for the columns that the index lacks.
     let in_part = of_postgres("u", 20, odd.clone(), json!({"before": {"v": ""}}));
     assert_eq!(values::<String>("", [write("c", 1, &plain), in_part]).unwrap(), ["plain", "plain"]);
     let insert = write("c", 20, &odd);
-    for headers in [[&insert.headers[..], &[Header::new("__debezium.oldkey", "2")]].concat(), Vec::new()] {
+    let of_new_key = [&insert.headers[..], &[Header::new("__debezium.oldkey", "2")]].concat();
+    for headers in [insert.headers.clone(), of_new_key, Vec::new()] {
         let messages = [write("c", 1, &plain), RawMessage { headers, ..insert.clone() }];
         assert!(values::<String>("", messages).unwrap_err().contains("REPLICA IDENTITY FULL"));
     }

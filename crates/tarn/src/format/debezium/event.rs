@@ -17,11 +17,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// An insert has it if it is the second half of an update of the primary key.
-const OLD_KEY_HEADER: &str = "__debezium.oldkey";
-/// Every message has it, unless it is from an older Debezium or something has dropped its headers.
-const CONTEXT_HEADER: &str = "__debezium.context.connectorName";
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Event<K> {
     pub action: Action<K>,
@@ -265,12 +260,9 @@ impl<R: DebeziumRows> Events<R> {
                 let kind = kind.field("after");
                 self.find_wrong_listing(kind, &row, database).inspect(|reason| self.halt(message, reason));
                 let is_postgres = database == Database::Postgres;
-                let has_header = |name| message.headers.get(name).is_some();
                 let (operation, omissions) = match &*op {
                     "r" => (Operation::Snapshot, Omissions::None),
-                    "c" if is_postgres && has_header(CONTEXT_HEADER) && !has_header(OLD_KEY_HEADER) => {
-                        (Operation::Insert, Omissions::None)
-                    }
+                    // An update comes as an insert if it changes the key, or brings its row into a publication's filter.
                     "c" => (Operation::Insert, Omissions::Placeholders),
                     _ if is_postgres => (Operation::Update, Omissions::PlaceholdersAndNulls),
                     _ => (Operation::Update, Omissions::Placeholders),

@@ -79,6 +79,10 @@ impl Known {
                     it.is_deletion && it.partition == partition && is_next
                 }),
                 Action::Write(_, Operation::Insert, _) if is_tied && self.row.is_none() => false,
+                // A batch that is written twice repeats a snapshot's row too, and only the changes after it put that right.
+                _ if self.last.is_some_and(|last| last.origin == Origin::Snapshot && last.partition == partition) => {
+                    false
+                }
                 _ => places.is_some_and(|(own, last)| own.is_through(last)),
             }
     }
