@@ -863,7 +863,6 @@ A second reader found three gaps, which remain. The test of a true conflict no l
 
 | test | change | why |
 | --- | --- | --- |
-| `follow` in `clock/tests.rs` | Its offset is also given as the median host's | A process no longer follows its own machine. The two tests that use it ask for the same numbers |
 | `test_a_message_that_came_during_a_pause_has_its_age` | It is no longer expected to fail | core-604 is mended |
 
 ## Values and files
@@ -885,3 +884,7 @@ A second reader found three gaps, which remain. The test of a true conflict no l
 
 `its_task_is_given_up_also_by_a_worker_that_has_never_met_the_block` killed a failed job's only worker, and then ran `tarn recover`. The launcher replaces a worker after 200 ms, which starts the job again, and the command then rightly refuses. In one whole run it came too late.
 The test now consents while the old worker is paused, and kills it afterwards. The task is still opened by a worker that has never met the block, and the counts that it asks for are the same.
+
+## An insert with Debezium's placeholder
+
+`a_text_that_reads_as_a_placeholder_…` had asked that an insert's text is kept. It now asks that the job stops there, as f3504233 does, since [such an insert may be an update](bugs/clients-518-a-text-like-the-placeholder.md) that has left a column out.

@@ -6,8 +6,8 @@
 
 **Cause.** Placeholders were looked for in every kind of change.
 
-**Fix.** There is none in a snapshot's row, in an export's, in MySQL's changes, or in an insert of PostgreSQL's that has Debezium's other headers but not `__debezium.oldkey`. Nor is there one in an update whose `before` has the key's last value. Merely having the column is not enough, since `before` has defaults for what a replica identity lacks.
+**Fix.** There is none in a snapshot's row, in an export's or in MySQL's changes. Nor is there one in an update whose `before` has the key's last value. Merely having the column is not enough, since `before` has defaults for what a replica identity lacks.
 
 **Test.** `a_text_that_reads_as_a_placeholder_…` in `crates/tarn/tests/jobs/debezium.rs`.
 
-**Cost.** A row's null columns are kept by name. **Still open:** without `before`, such an update has the same bytes as one that leaves the column out.
+**Cost.** A row's null columns are kept by name. **Still open:** an insert with that text stops the job, since an update that brings a row into a publication's filter comes as an insert. And without `before`, such an update has the same bytes as one that leaves the column out.

@@ -8,4 +8,4 @@
 
 **Likely fix.** Tell the two apart where slots and aggregates are shared, and keep the old meaning only in a stage's definition.
 
-**Test.** `test_a_cast_to_milliseconds_rounds_only_its_own_column` in `python/tests/test_known_issues_edits_7.py`, which is expected to fail.
+**Test.** `test_a_cast_to_milliseconds_rounds_only_its_own_column` in `python/tests/test_known_issues_edits_and_values.py`, which is expected to fail.

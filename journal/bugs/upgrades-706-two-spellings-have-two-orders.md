@@ -8,4 +8,4 @@
 
 **Likely fix.** Find that field by `meant_by`, as the reader does.
 
-**Test.** `test_a_cards_requests_are_stored_in_one_order_however_they_spell_its_field` in `python/tests/test_known_issues_edits_7.py`, which is expected to fail.
+**Test.** `test_a_cards_requests_are_stored_in_one_order_however_they_spell_its_field` in `python/tests/test_known_issues_edits_and_values.py`, which is expected to fail.

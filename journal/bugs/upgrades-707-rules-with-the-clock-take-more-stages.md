@@ -8,4 +8,4 @@
 
 **Likely fix.** Do that only for a view or a named subquery.
 
-**Test.** `test_a_hundred_rules_may_compare_a_time_with_the_clock` in `python/tests/test_known_issues_edits_7.py`, which is expected to fail.
+**Test.** `test_a_hundred_rules_may_compare_a_time_with_the_clock` in `python/tests/test_known_issues_edits_and_values.py`, which is expected to fail.

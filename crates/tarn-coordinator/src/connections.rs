@@ -160,7 +160,6 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
     let (measures, warnings, is_leaving, is_asked_to_leave, told, told_ban) = Default::default();
-    let host = member.host.clone();
     let line =
         Line { number, member, clock, measures, warnings, is_leaving, is_asked_to_leave, orders, told, told_ban };
     process.notes.send(Note::Joined(line)).await?;
@@ -188,9 +187,6 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
                     net::write(&mut writer, &ToWorker::TimeMoved(moved)).await?;
                 }
                 net::write(&mut writer, &ToWorker::Clock(process.clock.reading())).await?;
-                if let Some(bias_us) = super::timekeeping::bias_us(process, &host) {
-                    net::write(&mut writer, &ToWorker::ClockBias(bias_us)).await?;
-                }
             }
             if let Some(packet) = packet {
                 net::send(&mut writer, &packet).await?;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::retry::warn_while_kept;
-use tarn_runtime::clock::{AGREEMENT_US, Biases, Lead};
+use tarn_runtime::clock::{AGREEMENT_US, Lead};
 use tarn_runtime::job::Instance;
 use tokio::time::{sleep, timeout};
 
@@ -23,36 +23,20 @@ const WARNED_LEAD_US: u64 = 5_000_000;
 pub(super) struct Leads {
     of_hosts: Lead,
     of_job: Lead,
-    biases: Biases,
 }
 
 /// Takes what a host's own clock read a moment ago. The delay only makes its lead look smaller.
 pub(super) fn vote(process: &Process, host: &str, machine_us: u64) {
-    let (now, job_us, Leads { of_hosts, of_job, biases }) =
+    let (now, job_us, Leads { of_hosts, of_job }) =
         (process.clock.now(), process.clock.unix_us(), &mut *process.clock_lead.lock());
     of_hosts.vote(now, host, machine_us.saturating_sub(job_us));
     of_job.vote(now, host, job_us.saturating_sub(machine_us));
-    biases.vote(host, machine_us.wrapping_sub(now.as_micros() as u64).cast_signed());
-}
-
-/// How far a host's clock is ahead of the median host's, if this process leads a running job and knows.
-pub(super) fn bias_us(process: &Process, host: &str) -> Option<i64> {
-    process.clock_lead.lock().biases.of(host)
-}
-
-/// Only the leader of a running job hears every host, so no other may go on with what it has counted.
-struct Counting(Arc<Process>);
-
-impl Drop for Counting {
-    fn drop(&mut self) {
-        *self.0.clock_lead.lock() = Leads::default();
-    }
 }
 
 /// For the leader of a running job.
 pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
     *process.clock_lead.lock() = Leads::default();
-    let (_counting, mut _warning) = (Counting(process.clone()), None);
+    let mut _warning = None;
     loop {
         sleep(INTERVAL).await;
         let [hosts_lead_us, job_lead_us] = count(&process).unwrap_or_default();
@@ -120,8 +104,6 @@ fn count(process: &Process) -> Option<[Option<u64>; 2]> {
     vote(process, own_host, process.clock.machine_us());
     let assignment = process.led.borrow().as_ref()?.assignment.clone();
     let hosts = BTreeSet::from_iter(assignment.members.iter().map(|member| &member.host[..]).chain([&own_host[..]]));
-    let Leads { of_hosts, of_job, biases } = &mut *process.clock_lead.lock();
-    biases.count(&hosts);
-    biases.of(own_host).into_iter().for_each(|bias_us| process.clock.correct(bias_us));
+    let Leads { of_hosts, of_job } = &mut *process.clock_lead.lock();
     Some([of_hosts, of_job].map(|lead| lead.count(process.clock.now(), &hosts)))
 }

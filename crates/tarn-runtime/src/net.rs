@@ -126,8 +126,6 @@ pub enum ToWorker {
     HoldInput(InputHold),
     /// Comes before each [`Clock`](ToWorker::Clock) once the job's time has been moved.
     TimeMoved(Moved),
-    /// How many microseconds the worker's machine is ahead of the median host.
-    ClockBias(i64),
 }
 
 /// Has tasks take steps only for frames, so that none is in flight at the checkpoint that a savepoint is made of.

@@ -48,10 +48,9 @@ fn tell(worker: &Clock, coordinator: &Clock) {
     }
 }
 
-/// The dial's error after ten seconds with the median host's clock off by `offset_us`.
+/// The dial's error after ten seconds with the system clock off by `offset_us`.
 fn follow(offset_us: i64) -> i64 {
-    let wanted_origin_us = Some(NOON_US.wrapping_add_signed(offset_us));
-    let mut dial = Dial { origin_us: NOON_US, chosen_at_us: Some(NOON_US), wanted_origin_us, ..Dial::default() };
+    let mut dial = Dial { origin_us: NOON_US, chosen_at_us: Some(NOON_US), ..Dial::default() };
     for age_us in (0..10_000_000).step_by(2000) {
         dial.read(age_us, || (NOON_US + age_us).wrapping_add_signed(offset_us));
     }
@@ -61,22 +60,6 @@ fn follow(offset_us: i64) -> i64 {
 #[test]
 fn a_small_correction_is_followed() {
     assert_eq!((follow(40_000), follow(-40_000)), (40_000, -40_000));
-}
-
-#[test]
-fn a_process_follows_the_median_host_and_not_the_small_jumps_of_its_own() {
-    let jumping = Machine { system_us: || true_us() + 800_000 + LOST_US.get(), ..RIGHT };
-    let (leader, worker) = (running(RIGHT), Clock::on(jumping));
-    connect(&worker, &leader);
-    LOST_US.set(800_000);
-    for _ in 0..100 {
-        worker.correct(1_600_000);
-        for _ in 0..100 {
-            pass(SECOND_US / 100);
-            assert!(worker.unix_us() <= true_us() + 800_000);
-        }
-    }
-    assert_eq!(worker.unix_us(), true_us());
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 use super::{AFTER, DEFINITION, INSERT_INTO, Notes, routes_in};
 use crate::plan::stream::{Kept, Term};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use tarn::interpreter::{Plan, Renames};
 
@@ -22,10 +23,17 @@ pub fn find(kept: &[Kept], former: &Plan) -> Renames {
     let is_like = |own: &Kept, stage: &str| {
         is_named_after(stage, &own.stem) && definition(stage) == own.terms.get(&Term::Definition)
     };
-    // Each is a former name and a present one. Of several that are alike, a stage prefers its namesake.
+    let named = |stage: &str| kept.iter().find(|it| it.stage == stage);
+    let shared_aggregates = |old: &str, new: &str| {
+        let own =
+            named(new).into_iter().flat_map(|it| &it.terms).filter(|(term, _)| matches!(term, Term::Aggregate(_)));
+        own.filter(|(_, meaning)| hints.get(old).is_some_and(|it| it.values().any(|it| it == *meaning))).count()
+    };
+    // Each is a former name and a present one. Of several that are alike, a stage prefers the one that has most of its
+    // aggregates, and then its namesake.
     let mut pairs = Vec::<(&str, &str)>::new();
-    let mut pair_up = |mut candidates: Vec<_>| {
-        candidates.sort_by_key(|(old, new)| old != new);
+    let mut pair_up = |mut candidates: Vec<(_, _)>| {
+        candidates.sort_by_cached_key(|&(old, new)| (Reverse(shared_aggregates(old, new)), old != new));
         for (old, new) in candidates {
             pairs.extend(pairs.iter().all(|it| it.0 != old && it.1 != new).then_some((old, new)));
         }
@@ -36,7 +44,6 @@ pub fn find(kept: &[Kept], former: &Plan) -> Renames {
         former.state.keys().filter(move |stage| is_like(own, stage)).map(move |stage| (&**stage, &*own.stage))
     });
     // A sort's definition does not say which rows it has, but those of its columns do.
-    let named = |stage: &str| kept.iter().find(|it| it.stage == stage);
     let before = |stage: &str| hints[stage].keys().filter_map(|it| it.strip_prefix(AFTER));
     let of_sorts = pair_up(alike.collect()).into_iter().filter_map(|(old, new)| {
         let sort = named(named(new)?.sort.as_ref()?)?;

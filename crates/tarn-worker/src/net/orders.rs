@@ -52,7 +52,6 @@ impl Orders {
             ToWorker::HoldInput(hold) => *process.input_hold.lock() = Some((hold, Instant::now())),
             ToWorker::Clock(reading) => return Ok(process.clock.glance(reading).then_some(Errand::CompareClocks)),
             ToWorker::TimeMoved(moved) => process.clock.hear_of(moved),
-            ToWorker::ClockBias(bias_us) => process.clock.correct(bias_us),
             ToWorker::Leave => _ = process.inbox.offer(Note::Leave { then_exit: false }),
         }
         Ok(None)

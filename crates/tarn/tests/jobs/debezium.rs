@@ -277,6 +277,14 @@ fn a_text_that_reads_as_a_placeholder_is_kept_where_nothing_can_have_been_left_o
 }
 
 #[test]
+fn a_batch_that_is_written_twice_leaves_no_snapshots_row_in_place_of_a_later_change() {
+    let write = |op, lsn, v: &str| of_postgres(op, lsn, json!({"v": v}), Value::Null);
+    let batch = [write("r", 10, "open"), write("u", 20, "blocked")];
+    let messages = [&[write("c", 1, "open")][..], &batch, &batch].concat();
+    assert_eq!(values::<String>("", messages).unwrap().last().unwrap(), "blocked");
+}
+
+#[test]
 fn a_null_in_place_of_a_large_list_that_has_no_placeholder_is_in_doubt() {
     let nulled = |list: Value, more| {
         let messages =

@@ -1,5 +1,6 @@
-"""Open bugs of upgrades, casts and stored values; see docs/known-issues.md."""
+"""Bugs of upgrades, casts and stored values. Those that are marked are open; see docs/known-issues.md."""
 
+import dataclasses
 import json
 import subprocess
 import urllib.request
@@ -8,6 +9,7 @@ from typing import Any
 
 from known_issues import expect, known_issue, launch, stop
 from support import PATIENCE_S, PROGRAMS, Launcher, wait_for
+from tarn import _fitting
 
 TABLE = "CREATE TABLE t (card BIGINT, cents BIGINT, note TEXT, at TIMESTAMP, WATERMARK FOR at AS at);"
 
@@ -29,7 +31,6 @@ def row_of(folder: Path, sql: str, note: str) -> Any:
         return list(job.values("o", 1)[0].values())
 
 
-@known_issue("upgrades-701")
 def test_two_rules_with_one_window_keep_their_open_windows_when_they_change_places(tmp_path: Path) -> None:
     outputs = """CREATE TABLE o (rule TEXT, card BIGINT, n BIGINT);
         CREATE TABLE seen (card BIGINT); INSERT INTO seen SELECT card FROM t;"""
@@ -47,7 +48,7 @@ def test_two_rules_with_one_window_keep_their_open_windows_when_they_change_plac
         job.send("t", payment(11, card=2), payment(11, card=2), payment(13, card=3))
         wait_for(lambda: sum(it["card"] == 2 for it in job.values("o", 2)) == 2)
         alerts = sorted((it["rule"], it["n"]) for it in job.values("o", 2) if it["card"] == 1)
-    expect(alerts, [("large", 1200), ("many", 2)], symptom=[])
+    assert alerts == [("large", 1200), ("many", 2)]
 
 
 @known_issue("upgrades-702")
@@ -58,10 +59,9 @@ def test_a_cast_to_milliseconds_rounds_only_its_own_column(tmp_path: Path) -> No
     expect(row_of(tmp_path, sql, exact), [rounded, exact], symptom=[rounded, rounded])
 
 
-@known_issue("upgrades-705")
 def test_a_time_without_seconds_can_be_cast(tmp_path: Path) -> None:
     sql = "CREATE TABLE o (at TIMESTAMP); INSERT INTO o SELECT TRY_CAST(note AS TIMESTAMP) FROM t;"
-    expect(row_of(tmp_path, sql, "2024-01-01 12:00"), ["2024-01-01T12:00:00Z"], symptom=[None])
+    assert row_of(tmp_path, sql, "2024-01-01 12:00") == ["2024-01-01T12:00:00Z"]
 
 
 @known_issue("upgrades-707")
@@ -113,7 +113,6 @@ job.source("payments", int).key_by(lambda _: "card").process(add).sink("means")
 """
 
 
-@known_issue("upgrades-704")
 def test_a_stored_number_of_numpys_is_read_before_numpy_has_been_imported(tmp_path: Path) -> None:
     with launch(tmp_path, MEANS) as job:
         job.await_protection()
@@ -124,5 +123,16 @@ def test_a_stored_number_of_numpys_is_read_before_numpy_has_been_imported(tmp_pa
         job.await_protection()
         job.send("payments", 8)
         wait_for(lambda: job.status().get("error") or len(job.lines("means", 1)) > 1)
-        is_gone = "a stored object's class is gone" in (job.status().get("error") or "")
-        expect("failed" if is_gone else job.values("means", 2), [4.0, 6.0], symptom="failed")
+        assert job.values("means", 2) == [4.0, 6.0]
+
+
+def test_a_class_whose_hints_an_earlier_release_could_not_note_has_not_changed() -> None:
+    @dataclasses.dataclass
+    class Card:
+        spent: int
+        owner: "Unimported"  # noqa: F821
+
+    declared, stored = _fitting.Declared(Card), Card(1.5, None)
+    former = {_fitting.WHOLE: declared.outline[_fitting.WHOLE]}
+    assert _fitting.Fitting(declared, former).misfit(stored) is None
+    assert "has a float" in _fitting.Fitting(declared, former | {f"{Card.__qualname__}.spent": "float"}).misfit(stored)
