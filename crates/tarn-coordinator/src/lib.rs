@@ -166,7 +166,9 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     };
     let listen = || anyhow::Ok((net::listen(settings.listen)?, settings.http.map(listen_there).transpose()?));
     let clock = Clock::start();
-    let had_stopped = settings.upgrade && admission::read_record(&job).await?.progress.awaits_successor();
+    // A record that cannot be read is refused while it awaits its turn, so that the running job hears why.
+    let had_stopped =
+        settings.upgrade && admission::read_record(&job).await.is_ok_and(|it| it.progress.awaits_successor());
     let is_successor =
         settings.upgrade && admission::upgrade::await_turn(&job, &clock, false, || async { Ok(None) }).await?;
     let mut _dismissing = None;

@@ -147,7 +147,13 @@ impl BackfillTask {
             match (self.due_by(release.map_or(until, |(_, moment)| moment).clock_us), release) {
                 (Some(due_us), _) if due_us <= self.clock_us => {}
                 (Some(time_us), _) => {
-                    self.move_to(Moment { time_us, clock_us: time_us, ..Moment::default() }, moves_watermark)?;
+                    // What such a timer gives is dated by the watermark of the step before, so that moves first.
+                    let (moment, told) = (Moment { time_us, clock_us: time_us, ..Moment::default() }, self.watermark);
+                    self.move_to(Moment { clock_us: self.clock_us, ..moment }, moves_watermark)?;
+                    if self.watermark != told && self.stages.event_time().is_some() {
+                        self.step(&[], &[])?;
+                    }
+                    self.move_to(moment, moves_watermark)?;
                 }
                 (None, Some((due_us, moment))) => {
                     self.move_to(moment, true)?;

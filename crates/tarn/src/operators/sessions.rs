@@ -103,7 +103,7 @@ where
         let mut output = self.pipes.output.write();
         for (key, Session { start_us, end_us, value, .. }) in closed {
             let lineage = Lineage::of_window(step.station.salt, key, end_us);
-            let tag = Tag { rank: Rank::FIRST, key: step.keys.add_timed(key, end_us - 1), lineage };
+            let tag = Tag { rank: Rank::FIRST, key: step.keys.add_timed(key, end_us.saturating_sub(1)), lineage };
             output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
         }
         Ok(())
