@@ -71,3 +71,5 @@ The present code has passed seeds 0 to 559 once. That is far short of the 100,00
 Each was found by counting how often the old code's rare paths were reached. The test now asserts that pruning happens.
 
 **It does not repeat exactly.** Threads are real, and a seed releases transfers, but not each job of a store. It has no doubling, erasure, restart of a process or full disk.
+
+[A later check](audit-of-keepers.md) ran keepers and proofs on real processes.
