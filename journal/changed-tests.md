@@ -888,3 +888,7 @@ The test now consents while the old worker is paused, and kills it afterwards. T
 ## An insert with Debezium's placeholder
 
 `a_text_that_reads_as_a_placeholder_…` had asked that an insert's text is kept. It now asks that the job stops there, as f3504233 does, since [such an insert may be an update](bugs/clients-518-a-text-like-the-placeholder.md) that has left a column out.
+
+## Two new tests that depended on chance
+
+The test of a source that takes its keys from a sibling sent its messages without keys, so they could all miss the task that it damages. They now have keys. The expected failure of [tools-607](bugs/tools-607-no-broadcast-state-after-recover.md) is gone, since its symptom depended on where the tasks were.

@@ -10,6 +10,6 @@ By reading the code, any copier that repeats messages as they were does the same
 
 **Cause.** A snapshot's row is always applied, and leaves the key's place as it is (`Table::take_in` in `format/debezium/table.rs`). The changes that are repeated after it are then dropped by that place. So the repeat is applied, but not what would put it right. The oracle never repeats a snapshot's row.
 
-**Likely fix.** Once a snapshot's row has replaced a key's row, apply the change that has the key's place if it comes again, as for MySQL. Or keep the last snapshot row's `written_us`, and drop an exact copy. Have the oracle repeat stretches of a partition as they were.
+**Fix.** After a snapshot's row, a change in the same partition is applied whatever its place. If it is a repeat, the later ones are repeated too. The oracle still repeats no snapshot's row.
 
-**Test.** `test_a_batch_that_is_written_twice_…` in `python/tests/test_known_issues_tables_7.py`, which is expected to fail.
+**Test.** `test_a_batch_that_is_written_twice_…` in `python/tests/test_known_issues_tables_7.py`.

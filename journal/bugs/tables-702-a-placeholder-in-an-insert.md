@@ -9,6 +9,6 @@ The job's row had the notes `__debezium_unavailable_value`, with no warning. f35
 
 **Cause.** PostgreSQL turns an update that enters the filter into an insert, and still leaves out its unchanged large columns. `Events::action_of` in `format/debezium/event.rs` gives `Omissions::None` to each insert that has Debezium's context header and lacks `__debezium.oldkey`.
 
-**Likely fix.** Look for placeholders in every insert. A real text like the placeholder then stops the job, which is the lesser harm.
+**Fix.** Placeholders are looked for in every insert, as in f3504233. A real text like the placeholder then stops the job, which is the lesser harm.
 
-**Test.** `test_an_update_that_brings_a_row_into_a_publication_…` in `python/tests/test_known_issues_tables_7.py`, which is expected to fail.
+**Test.** `test_an_update_that_brings_a_row_into_a_publication_…` in `python/tests/test_known_issues_tables_7.py`.

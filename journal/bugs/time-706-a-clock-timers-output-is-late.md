@@ -1,6 +1,6 @@
 # time-706: in a backfill, what a timer by the clock gives is late
 
-**This bug is open.** It came with [the backfill's one queue](../backfill-moments.md), but for a lesser form.
+It came with [the backfill's one queue](../backfill-moments.md), but for a lesser form.
 
 **Found by** random backfills of waits and timers that looked for late records, at 28064712. Twenty of 80 had some, and each of those had a timer by the clock.
 
@@ -11,6 +11,6 @@ With one task 274 were, and 33 with no `key_by`. None was late with event-time t
 **Cause.** Such a record gets the time of the record that set the timer, or the stage's watermark if that is later (`dated` in `tarn/src/operators/stateful.rs`). Timers by the clock fire as a step begins, and the stage follows the step's watermark only at its end.
 So the date is the watermark of the task's previous step, which in a backfill may be minutes or hours old. A later task goes by its own moments, and has passed it. In a live job no later task's watermark can be ahead of this stage's.
 
-**The likely fix.** In `pass_timers`, take a step that only moves the watermark before the one that fires a timer by the clock. That would also give the record the date that it has live.
+**Fix.** `pass_timers` takes a step that only moves the watermark before the one that fires a timer by the clock.
 
-**Test.** `test_what_a_timer_by_the_clock_gives_is_not_late_in_a_backfill` in [`test_known_issues_moments.py`](../../python/tests/test_known_issues_moments.py) is expected to fail.
+**Test.** `test_what_a_timer_by_the_clock_gives_is_not_late_in_a_backfill` in [`test_known_issues_moments.py`](../../python/tests/test_known_issues_moments.py).

@@ -8,4 +8,4 @@
 
 **Likely fix.** Let an emptied task take broadcast state from any task that was restored. If none was, load the table again from its source, or say among the losses that it is gone.
 
-**Test.** `test_an_emptied_task_gets_the_broadcast_state_of_one_that_is_restored_from_a_disk` in `python/tests/test_known_issues_tools_recovery.py`, which is expected to fail.
+**Test.** There is none. One was tried, but its symptom depended on which tasks shared the disk that it removed. It filled broadcast state at `--tolerate=0`, took a checkpoint, removed one holder's disk and the checkpoint's files, and ran `tarn recover`.

@@ -115,7 +115,6 @@ minutes.map(lambda it: {"count": it.value}).sink("out")
 """
 
 
-@known_issue("time-706")
 def test_what_a_timer_by_the_clock_gives_is_not_late_in_a_backfill(tmp_path: Path) -> None:
     # A minute begins at the first, and ends between the timers of the second and the third.
     orders = ({"id": it, "at_us": START_US + (40 + it) * SECOND_US} for it in (0, 1, 100, 2000))
@@ -123,4 +122,4 @@ def test_what_a_timer_by_the_clock_gives_is_not_late_in_a_backfill(tmp_path: Pat
     flags = f"--input orders={tmp_path}/orders --output out={tmp_path}/out --parallelism 1"
     assert backfill(flags, script(tmp_path, REMINDED)) is None
     counted = duckdb.execute(f"SELECT sum(count) FROM '{tmp_path}/out/*.parquet'").fetchall()
-    expect(counted, [(4,)], symptom=[(3,)])
+    assert counted == [(4,)]

@@ -1,4 +1,4 @@
-"""Open bugs of tables from Debezium: repeats, truncations and false alarms; see docs/known-issues.md."""
+"""Bugs of tables from Debezium. Those that are marked are open; see docs/known-issues.md."""
 
 import json
 import subprocess
@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pandas as pd
+import pytest
 import tarn
 from known_issues import expect, known_issue, launch, no_failure, running, script, settled, stop
 from support import PROGRAMS, Launcher, wait_for
@@ -45,12 +46,11 @@ def follow(job: Launcher, *changes: dict[str, Any]) -> None:
     wait_for(lambda: name_of(job, MARK))
 
 
-@known_issue("tables-701")
 def test_a_batch_that_is_written_twice_leaves_a_snapshots_row_updated(tmp_path: Path) -> None:
     batch = [change("r", 1, 1, "trusted"), change("u", 1, 2, "barred")]
     with launch(tmp_path, CODE, ONE_PARTITION) as job:
         follow(job, *batch, *batch)
-        expect(name_of(job, 1), "barred", symptom="trusted")
+        assert name_of(job, 1) == "barred"
 
 
 def rows_of(row: type, columns: str, *changes: dict[str, Any]) -> list[Any]:
@@ -67,13 +67,9 @@ class Named(tarn.Record):
     name: str
 
 
-@known_issue("tables-702")
 def test_an_update_that_brings_a_row_into_a_publication_gives_no_placeholder() -> None:
-    try:
-        got: object = rows_of(Named, "", change("c", 1, 1, UNCHANGED))
-    except JobFailed as error:
-        got = "REPLICA IDENTITY FULL" in str(error)
-    expect(got, True, symptom=[{"name": UNCHANGED}])
+    with pytest.raises(JobFailed, match="REPLICA IDENTITY FULL"):
+        rows_of(Named, "", change("c", 1, 1, UNCHANGED))
 
 
 @known_issue("tables-703")

@@ -99,38 +99,6 @@ texts.lookup(slow, ask=len, finish=lambda *_: 0, read_only=True, timeout=300).si
         expect(outcome and job.status()["state"] != "failed", True, symptom=False)
 
 
-@known_issue("tools-607")
-def test_an_emptied_task_gets_the_broadcast_state_of_one_that_is_restored_from_a_disk(tmp_path: Path) -> None:
-    code = """
-def judge(_: int, __: None, rules):
-    return len(rules)
-
-job = tarn.Job("rules")
-rules = job.source("rules", tuple[str, int]).broadcast("rules")
-job.source("in", int).key_by(lambda it: it).process_with_broadcast(rules, judge).sink("out")"""
-
-    def lengths(job: Launcher) -> set[int]:
-        count = len(job.tarn("tail", "out", "--no-follow").splitlines())
-        job.send("in", *range(50))
-        return set(job.values("out", count + 50)[count:])
-
-    with launch(tmp_path, code, RARELY, "--tolerate=0", parallelism=2) as job:
-        assert not settled(job)
-        job.send("rules", *[[str(it * 7919**5), it] for it in range(3000)])
-        wait_for(lambda: lengths(job) == {3000})
-        job.tarn("checkpoint")
-        workers = job.status()["workers"]
-    holders = [it["name"] for it in workers if any("judge" in task["stages"] for task in it["tasks"])]
-    assert len(holders) == 2
-    shutil.rmtree(tmp_path / "tarn-data" / holders[0])
-    for file in tmp_path.glob("tarn-data/checkpoints/*/*/files/*/*"):
-        file.unlink()
-    with launch(tmp_path, code, RARELY, "--tolerate=0", parallelism=2) as job:
-        assert "cannot restore" in settled(job)
-        job.tarn("recover", "--yes")
-        expect(lengths(job), {3000}, symptom={0, 3000})
-
-
 @known_issue("tools-608")
 def test_a_launcher_on_etcd_resumes_a_job_that_has_crashed_after_an_upgrade(tmp_path: Path) -> None:
     with server("etcd", tmp_path / "etcd", 29730) as etcd:

@@ -129,7 +129,8 @@ def test_writes_keep_their_keys_in_an_import_without_a_savepoint(tmp_path: Path,
 def test_a_source_task_that_has_lost_its_part_takes_its_keys_from_a_sibling(tmp_path: Path) -> None:
     with launch(tmp_path, CHARGES, RARELY, parallelism=2) as job:
         job.await_protection()
-        job.send("in", *map(str, range(20)))
+        # Their keys spread them over both tasks' partitions.
+        job.tarn("send", "in", input="".join(json.dumps({"key": it, "value": it}) + "\n" for it in map(str, range(20))))
         job.values("out", 20)
         job.tarn("checkpoint")
     lose_part(tmp_path, 0)
