@@ -127,12 +127,8 @@ def test_a_stored_number_of_numpys_is_read_before_numpy_has_been_imported(tmp_pa
 
 
 def test_a_class_whose_hints_an_earlier_release_could_not_note_has_not_changed() -> None:
-    @dataclasses.dataclass
-    class Card:
-        spent: int
-        owner: "Unimported"  # noqa: F821
-
-    declared, stored = _fitting.Declared(Card), Card(1.5, None)
+    card = dataclasses.make_dataclass("Card", [("spent", int), ("owner", "Unimported")])
+    declared, stored = _fitting.Declared(card), card(1.5, None)
     former = {_fitting.WHOLE: declared.outline[_fitting.WHOLE]}
     assert _fitting.Fitting(declared, former).misfit(stored) is None
-    assert "has a float" in _fitting.Fitting(declared, former | {f"{Card.__qualname__}.spent": "float"}).misfit(stored)
+    assert "has a float" in str(_fitting.Fitting(declared, former | {"Card.spent": "float"}).misfit(stored))
