@@ -12,4 +12,7 @@
 
 **Cost.** Such a job takes a cut in every `cut-interval` while it is idle, where its read marks caused one every half second. A second takeover within about a second of the first can still find no mark.
 
+**Still open.** In one whole run the test failed with "two writers race". A handover had come 0.65 s before its kill, which fits the cost above, though the workers' logs were not kept. Keeping the mark in the memo would mend that.
+The test's timing is unchanged. That failure counts as expected only if a handover came in the 1.5 s before the kill.
+
 **Test.** `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` in `python/tests/test_postgres.py`.
