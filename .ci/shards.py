@@ -59,7 +59,7 @@ class Suite:
         known = [TIMES[name, test] for test in tests if (name, test) in TIMES] or [UNKNOWN_S]
         core_s = {test: TIMES.get((name, test), sum(known) / len(known)) * dealing.cores_each for test in tests}
         loners = [test for test in tests if test in dealing.loners]
-        core_s |= {test: core_s[test] * self.whole.cores for test in loners}
+        core_s |= {test: core_s[test] / dealing.cores_each * self.whole.cores for test in loners}
         others = sorted((test for test in tests if test not in loners), key=lambda test: -core_s[test])
         count = 1 if SKIP_CLUSTER else math.ceil(sum(core_s[test] for test in others) / SHARD_CORE_S[self.whole.cores])
         hands: list[list[str]] = [[] for _ in range(max(count, 1))]

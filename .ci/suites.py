@@ -6,24 +6,33 @@ from builds import CHECKED, PROGRAMS, RELEASE, SERVERS, WHEEL, test_programs
 from shards import Dealing, Suite
 from steps import SKIP_CLUSTER, Step
 
-# Rust and pytest run one test for each core.
+# Rust runs one test for each core.
 DEFAULT_CORES = 4
-# Their tests start brokers and many workers, whose bursts even out over more cores.
-CORES = {"tarn-cli/cli": 8, "tarn-cli/slow": 8, "tarn-connectors/kafka": 8}
+# Their tests start brokers and many workers, and wait for those with limited patience. A broker that starts takes several
+# cores, so each test has two, and their bursts even out.
+CORES = {"tarn-cli/cli": 8, "tarn-cli/slow": 8, "tarn-connectors/kafka": 8, "python": 8}
+TESTS_AT_ONCE = 4
 # A fault case fails if a sound worker is starved. So a cluster has all eight, and two local cases share them.
 CORES |= {"faults": 8, "faults-cluster": 8, "faults-local": 8}
 # Rust prints each test's time only if this variable is set. Cargo must not see it, or it would compile much again.
 TIMING = ["env", "RUSTC_BOOTSTRAP=libtest"]
 TIMING_FLAGS = ["-Zunstable-options", "--report-time"]
 
-RUST = Dealing(["--list"], r"^(\S+): test$", ["--exact"], r"test (?P<test>\S+) .*<(?P<seconds>[\d.]+)s>")
+RUST = Dealing(
+    ["--list"],
+    r"^(\S+): test$",
+    ["--exact", f"--test-threads={TESTS_AT_ONCE}"],
+    r"test (?P<test>\S+) .*<(?P<seconds>[\d.]+)s>",
+    cores_each=2,
+)
 # All cases of a function go together.
 FUNCTION = r"[^\s:]+\.py::[^\[\s]+"
 PYTHON = Dealing(
     ["--collect-only"],
     rf"^({FUNCTION})",
-    ["--maxschedchunk=1", "--durations=0"],
+    ["--maxschedchunk=1", "--durations=0", f"--maxprocesses={TESTS_AT_ONCE}"],
     rf"^(?P<seconds>[\d.]+)s \w+ +(?P<test>{FUNCTION})",
+    cores_each=2,
     loners=("python/tests/test_processes.py::test_python_kestrel_passes_the_checker_through_kills",),
 )
 CASES = Dealing(["--list"], r"^(\S+) +short +local ", [], r"^ok +(?P<test>\S+) +(?P<seconds>\d+) s", cores_each=4)

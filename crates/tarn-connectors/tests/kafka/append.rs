@@ -227,17 +227,17 @@ async fn with_short_expiries_a_zombie_is_kept_out_by_its_lease_and_its_batches_b
     let (mut written, frames) = (vec!["one", "two", "three"], one("late"));
     let hold_up_a_batch = async || {
         written.push("four");
-        let (count, is_frozen) = (written.len() as u64, AtomicBool::new(true));
+        let count = written.len() as u64;
         let mut late = write("four", count).await;
         servers.order("pause", "kafka").await;
         let refuse = async {
             let refusal = commit(&mut late, &frames, count + 1).await.unwrap_err().to_string();
-            // The lease is so short that it may run out while the broker is being frozen. Then nothing was sent.
-            (!(is_frozen.load(SeqCst) && refusal.contains("open for too long"))).then_some(refusal)
+            // The lease is so short that the writer may give up by itself: while the broker is being frozen, or once it
+            // has answered something that had to come before the batch. That shows nothing about timestamps.
+            (!refusal.contains("open for too long")).then_some(refusal)
         };
         let thaw = async {
             sleep(Duration::from_secs(5)).await;
-            is_frozen.store(false, SeqCst);
             servers.order("resume", "kafka").await;
         };
         tokio::join!(refuse, thaw).0
