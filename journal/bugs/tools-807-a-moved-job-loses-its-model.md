@@ -1,6 +1,6 @@
 # tools-807: a job that has moved loses its model when it goes back
 
-It is open, and came with the fix of [tools-502](tools-502-a-shadow-kept-its-first-model.md).
+It came with the fix of [tools-502](tools-502-a-shadow-kept-its-first-model.md).
 
 **Found by** a reading of the code and a test of a Python job on the real programs, at ab14c33d.
 
@@ -9,6 +9,6 @@ A job that has not moved keeps the list, and so does one on which the same file 
 
 **Cause.** `import` in `tarn-runtime/src/models.rs` marks every choice that comes with a savepoint as imported, even if that is the job's own. The next savepoint removes those. `take_on` reports only the models that the new savepoint has.
 
-**The likely fix.** Keep a choice's mark as it was if the savepoint is of the same job, and report each model whose version an import changes.
+**Fix.** A choice keeps its mark if the savepoint is of a job with the same name. Of two such choices for one model, the one that was set later wins, so a job that is refreshed from its namesake still follows that.
 
-**Test.** `test_a_job_that_has_moved_keeps_its_model_when_it_goes_back` in [`test_known_issues_tools_8.py`](../../python/tests/test_known_issues_tools_8.py), which is expected to fail.
+**Test.** `test_a_job_that_has_moved_keeps_its_model_when_it_goes_back` in [`test_starts_and_ends.py`](../../python/tests/test_starts_and_ends.py).

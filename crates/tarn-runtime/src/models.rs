@@ -69,23 +69,27 @@ pub async fn in_force(job: &Job) -> tarn_connectors::Result<Vec<Choice>> {
     Ok(models.iter().filter_map(|it| choices.of(it)).map(|it| Choice { replaced: Vec::new(), ..it.clone() }).collect())
 }
 
-/// Puts the `saved` choices in the place of an earlier savepoint's. Those of the job's own operator stay.
-fn import(all: &mut Vec<Choice>, saved: &[Choice]) {
+/// Puts the `saved` choices in the place of an earlier savepoint's. Those of the job's own operator stay, and if the savepoint
+/// `is_own`, they may have come with it.
+fn import(all: &mut Vec<Choice>, saved: &[Choice], is_own: bool) {
     all.retain(|it| !it.is_imported);
     for choice in saved {
-        if all.iter().all(|it| (&it.name, it.own) != (&choice.name, choice.own)) {
-            all.push(Choice { is_imported: true, ..choice.clone() });
+        let is_rival = |it: &Choice| (&it.name, it.own) == (&choice.name, choice.own);
+        // The job has run elsewhere meanwhile, and been given another file there.
+        all.retain(|it| !(is_own && is_rival(it) && it.set_at_unix_ms < choice.set_at_unix_ms));
+        if !all.iter().any(is_rival) {
+            all.push(Choice { is_imported: choice.is_imported || !is_own, ..choice.clone() });
         }
     }
 }
 
 /// Has a job that starts from a savepoint use the models that were set there, unless it has been given others. Gives what to tell
 /// the operator.
-pub(crate) async fn take_on(job: &Job, saved: &[Choice]) -> tarn_connectors::Result<Vec<String>> {
+pub(crate) async fn take_on(job: &Job, saved: &[Choice], is_own: bool) -> tarn_connectors::Result<Vec<String>> {
     if saved.is_empty() && job.program.models().is_empty() {
         return Ok(Vec::new());
     }
-    let choices = ChoicesRecord::of(job).update(|all| import(all, saved)).await?;
+    let choices = ChoicesRecord::of(job).update(|all| import(all, saved, is_own)).await?;
     let news = job.program.models().iter().filter_map(|model| {
         let (was, is) = (saved.iter().find(|it| it.name == model.name)?.sha256, choices.live(model));
         let why = match choices.of(model) {
@@ -118,10 +122,22 @@ mod tests {
     }
 
     #[test]
+    fn a_job_that_has_moved_by_its_own_savepoint_keeps_its_operators_choices_when_it_goes_back() {
+        let mut all = Vec::new();
+        import(&mut all, &[choice(0, 2), Choice { is_imported: true, ..choice(1, 2) }], true);
+        import(&mut all, &[], true);
+        assert_eq!(all, [choice(0, 2)]);
+        let later = [Choice { set_at_unix_ms: 1, ..choice(0, 3) }];
+        import(&mut all, &later, true);
+        import(&mut all, &[choice(0, 2)], true);
+        assert_eq!(all, later);
+    }
+
+    #[test]
     fn a_savepoint_replaces_the_choices_of_the_one_before_but_not_the_operators() {
         let mut all = vec![choice(0, 9)];
-        import(&mut all, &[choice(0, 1), choice(1, 1), choice(2, 1)]);
-        import(&mut all, &[choice(0, 2), choice(1, 2)]);
+        import(&mut all, &[choice(0, 1), choice(1, 1), choice(2, 1)], false);
+        import(&mut all, &[choice(0, 2), choice(1, 2)], false);
         assert_eq!(all, [choice(0, 9), Choice { is_imported: true, ..choice(1, 2) }]);
     }
 }

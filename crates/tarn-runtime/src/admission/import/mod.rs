@@ -209,8 +209,9 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     former.starts = starts::fix(job, &instance, record, (&afresh, &heirs), origin.as_ref(), Some(rows)).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal::from)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
-    if let Some(Origin { models: saved, .. }) = &origin {
-        news.extend(persist("store the job's models", || models::take_on(job, saved)).await.map_err(Refusal::from)?);
+    if let Some(Origin { models: saved, plan, .. }) = &origin {
+        let take_on = || models::take_on(job, saved, plan.name == job.plan.name);
+        news.extend(persist("store the job's models", take_on).await.map_err(Refusal::from)?);
     }
 
     let first_format = match record.progress.started {
