@@ -1,6 +1,6 @@
 # tools-802: what a timer by the clock gives after a backfill's last row is dated at the end of time
 
-It is open. The fix of [time-706](time-706-a-clock-timers-output-is-late.md) does not reach it.
+The fix of [time-706](time-706-a-clock-timers-output-is-late.md) did not reach it.
 
 **Found by** a test of that fix with backfills of a Python job, at ab14c33d.
 
@@ -9,6 +9,6 @@ With one more row after the last timer, all 200 are in their minutes. The test o
 
 **Cause.** Without `--save`, `BackfillTask::run` in `tarn/src/backfill/task.rs` takes a step with the watermark at `END_US`, and only then lets the clock run on. `dated` gives each timer's output that watermark.
 
-**The likely fix.** In the last round, let the clock run on while the watermark follows it at the lag, and move the watermark to its end only when no timer by the clock is left.
+**Fix.** In the last round the clock runs on, with the watermark at its lag behind, before the watermark goes to the end of time.
 
-**Test.** `test_a_timer_by_the_clock_that_fires_after_the_last_row_is_dated_by_its_own_time` in [`test_known_issues_tools_8.py`](../../python/tests/test_known_issues_tools_8.py), which is expected to fail.
+**Test.** `test_a_timer_by_the_clock_that_fires_after_the_last_row_is_dated_by_its_own_time` in [`test_starts_and_ends.py`](../../python/tests/test_starts_and_ends.py).

@@ -113,15 +113,16 @@ impl BackfillTask {
         if !self.pace.is_prompt {
             self.await_answers(|stages| !stages.awaits_answers())?;
         }
-        self.pass_timers(*end, true)?;
+        // After the last row, the clock runs on until every timer that is set has fired. What those give is dated by the
+        // watermark, so that goes to the end of time only afterwards.
+        let last = Moment { clock_us: if is_last { END_US } else { end.clock_us }, ..*end };
+        self.pass_timers(last, true)?;
         let told = self.watermark;
         self.move_to(*end, true)?;
         self.watermark = Watermark { time_us: if is_last { END_US } else { self.watermark.time_us }, ..*watermark };
         if self.watermark != told && self.stages.event_time().is_some() {
             self.step(&[], &[])?;
         }
-        // After the last row, the clock runs on until every timer that is set has fired.
-        let last = Moment { clock_us: if is_last { END_US } else { end.clock_us }, ..*end };
         while self.stages.awaits_answers() || self.due_by(last.clock_us).is_some() {
             self.await_answers(|stages| !stages.awaits_answers())?;
             self.pass_timers(last, true)?;
