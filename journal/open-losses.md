@@ -13,7 +13,12 @@ The first five are shown by `python/tests/test_known_issues_losses.py`. The othe
 | Have jobs name their kinds of key | Right, but a new interface that no existing job uses |
 | Refuse if the key has state after more than one `key_by`, and list the stages | It ends the loss. But it also refuses every card that is keyed twice, as by a Debezium table and its join, so scripts that erase on request would stop erasing |
 
-So a fix is possible, at the price of breaking the flag's ordinary use. It was not built. The third option, with a flag that consents, is the one to try.
+The third option was built, with `--any-kind` as the consent. Stages share a kind of key if records pass between them with no `key_by`. A Debezium source's own rows go with the joins that they fill.
+Asking whenever a job merely *has* several kinds of key of that type was turned down. Every job with an endpoint has, so each script would carry the flag, and nobody would be asked when two keys really met.
+
+**What is left.** If only the terminal has state, it is erased, and the answer names its stage. Nothing in that request says that a card was meant.
+**Cost.** A card that is keyed twice needs the flag or `--stages`, and each such erasure first asks the tasks what they have.
+**Test.** `test_a_number_that_is_both_a_card_and_a_terminal_is_erased_only_with_consent` in `python/tests/test_erasure_kinds.py`.
 
 ## short-reject
 

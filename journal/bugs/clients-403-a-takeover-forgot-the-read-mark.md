@@ -6,13 +6,9 @@
 
 **Cause.** The read mark is in the steps' log, and in no cut. In a quiet job a cut soon follows each step, so the successor had no step to replay, and no mark for its first records.
 
-**Fix.** A table's writer that goes by the read mark takes a step after each cut, which logs the mark again.
+**First fix.** The writer took a step after each cut, which logged the mark again. Keeping the mark in the meta was turned down, since that changes stored bytes for what loses nothing.
+That was a wrong guess. A successor has no mark to log until the leader's next watermark, so a second move within about a second still found none. A whole run failed so, when a handover came 0.65 s before the test's kill.
 
-**Turned down.** Keeping the mark in the memo, which would be exact, but changes stored bytes for what loses nothing. Waiting for the leader's next watermark, which has no mark if a source has moved too.
+**Fix.** Each cut holds the writer's highest mark, after the rest of its meta. The extra step is gone.
 
-**Cost.** Such a job takes a cut in every `cut-interval` while it is idle, where its read marks caused one every half second. A second takeover within about a second of the first can still find no mark.
-
-**Still open.** In one whole run the test failed with "two writers race". A handover had come 0.65 s before its kill, which fits the cost above, though the workers' logs were not kept. Keeping the mark in the memo would mend that.
-The test's timing is unchanged. That failure counts as expected only if a handover came in the 1.5 s before the kill.
-
-**Test.** `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` in `python/tests/test_postgres.py`.
+**Test.** `a_tables_writer_has_its_read_mark_from_the_cut_that_it_starts_at` in `crates/tarn/src/task/tests.rs`, and `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` in `python/tests/test_postgres.py`.

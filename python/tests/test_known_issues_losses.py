@@ -25,12 +25,11 @@ job.source("terminals", int).key_by(lambda it: it).process(count, name="terminal
 
 
 @known_issue("erase-all")
-def test_erasing_a_card_from_all_stages_spares_a_terminal_with_its_number_or_asks(tmp_path: Path) -> None:
+def test_erasing_a_card_that_has_no_state_from_all_stages_spares_a_terminal_with_its_number(tmp_path: Path) -> None:
     with launch(tmp_path, COUNTS) as job:
         job.await_protection()
-        for stream in "cards", "terminals":
-            job.send(stream, 4000)
-            job.values(f"of-{stream}", 1)
+        job.send("terminals", 4000)
+        job.values("of-terminals", 1)
         subprocess.run(["tarn", "erase", "--key=4000", "--all-stages", "--state-only"], env=job.variables)
         job.send("terminals", 4000)
         expect(job.values("of-terminals", 2), [1, 2], symptom=[1, 1])

@@ -339,15 +339,10 @@ def test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record(addres
     database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it text)")
     with launch(tmp_path, ORDERS, "--postgres", database.url, "--cut-interval=20ms", parallelism=2) as job:
 
-        def move_rows(turn: int, before_kill: Any = ()) -> None:
-            killed_ms = time.time() * 1000
+        def move_rows(turn: int) -> None:
             rows = [f"{id}-{turn}" for id in range(10)]
             job.send("in", *({"id": id, "it": it} for id, it in enumerate(rows)))
-            outcome = wait_for(lambda: job.status().get("error") or database.values() == rows)
-            has_just_moved = any(it["kind"] == "handover" and killed_ms - it["at_unix_ms"] < 1500 for it in before_kill)
-            if has_just_moved and "two writers race" in str(outcome):
-                pytest.xfail("clients-403: a writer that moves twice within about a second still loses its read mark")
-            assert outcome is True
+            assert wait_for(lambda: job.status().get("error") or database.values() == rows) is True
 
         job.await_protection()
         move_rows(0)
@@ -358,7 +353,7 @@ def test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record(addres
             writing = {(len(status["vertices"]) - 1, "primary")}
             writers = [it for it in status["workers"] if writing & {(t["vertex"], t["role"]) for t in it["tasks"]}]
             os.kill(writers[0]["pid"], signal.SIGKILL)
-            move_rows(turn, status["recoveries"])
+            move_rows(turn)
 
 
 def test_the_status_warns_while_a_table_refuses_every_row(address: str, tmp_path: Path) -> None:

@@ -48,6 +48,9 @@ pub struct EraseRequest {
     pub stages: Vec<String>,
     /// In place of those: every stage whose keys are of a key's type.
     pub all_stages: bool,
+    /// With `all_stages`: whether to go on even if a key has state in stages that may mean different things by it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub any_kind: bool,
     /// Whether to leave the files as they are.
     pub state_only: bool,
     /// The names of absent workers whose disks, on the operator's word, have been wiped or no longer exist.
@@ -89,11 +92,22 @@ pub struct Prepared {
     pub change: Change,
     /// Whether the stage can be asked which keys have state.
     pub is_queryable: bool,
+    /// What the stage's keys stand for.
+    pub key_kind: KeyKind,
     /// Each key of the request that fits the stage: its place there, and its readings. `change` has them all.
     /// An erasure from all stages gives none for a stage that it must pass over.
     pub given: Vec<(usize, Vec<Reading>)>,
     /// What it sets, and to which value, as that was understood.
     pub setting_words: (String, String),
+}
+
+/// It is equal for stages that are known to mean the same thing by a key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeyKind {
+    /// That of the stages after a `key_by`, by the first of their vertices.
+    Shared(usize),
+    /// That of some broadcast state or of an endpoint's ids, by its name.
+    Own(String),
 }
 
 /// Why a request is refused.

@@ -211,3 +211,81 @@ fn nothing_that_counts_may_cross_a_lookup_in_which_records_wait() -> Outcome {
     }
     Ok(())
 }
+
+/// Has a sort, a count and an output in the order of `steps`.
+fn sorting(steps: &str, discards: &[&str]) -> Job {
+    let job = job(1, &[]);
+    if !discards.is_empty() {
+        job.version(2);
+        discards.iter().for_each(|name| job.discard(name, 2));
+    }
+    let payments = job.timed_source::<Payment>("read", "in", Json, Watermarks::lagging(Duration::ZERO));
+    let last = steps.split(' ').fold(payments.key_by(|it| it.0), |stream, step| match step {
+        "sort" => stream.sort_by_time(step, |_| ()).0,
+        "count" => stream.map_with_state(step, |it, _: &mut u8, _| it),
+        "log" => {
+            stream.clone().key_by(|it| it.0).sink(step, Json);
+            stream
+        }
+        _ => stream.map(step, |it, _| it),
+    });
+    last.sink("out", Json);
+    job
+}
+
+#[test]
+fn nothing_that_counts_may_cross_a_sort_without_consent() -> Outcome {
+    for (before, now, discards, harm) in [
+        ("sort log", "log sort", &[][..], Some("miss")),
+        ("log sort", "sort log", &[], Some("get twice")),
+        ("count sort", "sort count", &[], Some("get twice")),
+        ("sort log", "log sort", &["sort>log"], None),
+        ("count sort", "sort count", &["count"], None),
+        ("count sort", "sort count", &["sort"], None),
+        ("log sort", "log sort log", &[], None),
+        ("map sort count", "sort map count log", &[], None),
+    ] {
+        let refusal = sorting(now, discards).build()?.heirs(&sorting(before, &[]).build()?.plan(1)).err();
+        let told =
+            refusal.as_deref().map(|it| it.split(" would ").nth(1).and_then(|it| it.split(" the records").next()));
+        assert_eq!(told, harm.map(Some), "from {before} to {now}: {refusal:?}");
+    }
+    Ok(())
+}
+
+/// Joins payments with a table once for each of `joins`. The table's changes pass a stage with state if there is one `between`.
+fn refilling(between: Option<&str>, joins: &[&str], discards: &[&str]) -> Job {
+    let (job, watermarks) = (job(1, &[]), Watermarks::lagging(Duration::ZERO));
+    if !discards.is_empty() {
+        job.version(2);
+        discards.iter().for_each(|name| job.discard(name, 2));
+    }
+    let mut limits = job.timed_source::<Payment>("limits", "limits", Json, watermarks).key_by(|it| it.0);
+    if let Some(stage) = between {
+        limits = limits.map_with_state(stage, |it, _: &mut u8, _| it);
+    }
+    let changes = limits.map("change", |it, _| Change { key: it.0, value: Some(it.2), time_us: it.1 });
+    let payments = job.timed_source::<Payment>("read", "in", Json, watermarks).key_by(|it| it.0);
+    for join in joins {
+        let joined = payments.clone().join_as_of(join, changes.clone(), Duration::ZERO, |_, limit| limit.copied());
+        joined.0.sink(join, Json);
+    }
+    job
+}
+
+#[test]
+fn a_source_is_read_again_for_a_table_only_if_nothing_on_its_way_remembers_it() -> Outcome {
+    for (between, joins, discards, also) in [
+        (Some("newest"), &["first"][..], &["first", "limits"][..], Some("newest")),
+        (Some("newest"), &["first"], &["first", "limits", "newest"], None),
+        (None, &["first", "second"], &["limits"], Some("first")),
+        (None, &["first", "second"], &["limits", "first"], None),
+        (None, &["first"], &["limits"], None),
+    ] {
+        let former = refilling(between, &["first"], &[]).build()?.plan(1);
+        let refusal = refilling(between, joins, discards).build()?.heirs(&former).err();
+        let told = refusal.as_deref().map(|it| it.split("job.discard(\"").nth(1).and_then(|it| it.split('"').next()));
+        assert_eq!(told, also.map(Some), "{joins:?} without {discards:?}: {refusal:?}");
+    }
+    Ok(())
+}

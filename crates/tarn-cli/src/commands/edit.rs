@@ -57,9 +57,12 @@ pub struct Erase {
     /// The stages to erase them from, with commas between
     #[arg(long, alias = "stage", value_name = "STAGES", value_delimiter = ',', required_unless_present = "all_stages")]
     stages: Vec<String>,
-    /// Erase each from every stage whose keys are of its type, whatever they stand for
+    /// Erase each from every stage whose keys are of its type
     #[arg(long, conflicts_with = "stages")]
     all_stages: bool,
+    /// Go on even if a key has state after more than one key_by, where it may stand for different things
+    #[arg(long, conflicts_with = "stages")]
+    any_kind: bool,
     /// Do not rewrite the job's files, which keep the keys until a later erasure does
     #[arg(long)]
     state_only: bool,
@@ -85,7 +88,7 @@ pub async fn set(
 }
 
 pub async fn erase(
-    Erase { mut keys, keys_from, form, stages, all_stages, state_only, wiped, target }: Erase,
+    Erase { mut keys, keys_from, form, stages, all_stages, any_kind, state_only, wiped, target }: Erase,
 ) -> Result<()> {
     if let Some(path) = keys_from {
         let read = || keys_in(&std::fs::read_to_string(&path)?);
@@ -95,7 +98,7 @@ pub async fn erase(
     see_through(
         &target,
         "/admin/erase",
-        &EraseRequest { keys, key_type: form.key_type, stages, all_stages, state_only, wiped },
+        &EraseRequest { keys, key_type: form.key_type, stages, all_stages, any_kind, state_only, wiped },
     )
     .await?;
     ensure!(

@@ -106,15 +106,22 @@ async fn check(process: Arc<Process>, request: EditRequest) -> Outcome {
     // The edit itself changes which keys have state, so the ticket says which reading it was found to mean.
     let reading = match request {
         EditRequest::Set(_) => meaning::of_setting(&process, &prepared[0]).await?,
-        EditRequest::Erase(_) => {
+        EditRequest::Erase(EraseRequest { all_stages, any_kind, .. }) => {
+            let doubts_kind = all_stages && !any_kind && meaning::has_several_kinds(&prepared);
             let (course, edits, prepared) = aside(move || {
-                prepared.iter_mut().for_each(meaning::keep_doubtful);
+                if !doubts_kind {
+                    prepared.iter_mut().for_each(meaning::keep_doubtful);
+                }
                 let edits = course.by_task(&prepared);
                 (course, edits, prepared)
             })
             .await;
             let found = course.find(&edits).await?;
-            aside(move || prepared.iter().try_for_each(|it| meaning::check_erasure(it, &found))).await?;
+            aside(move || {
+                prepared.iter().try_for_each(|it| meaning::check_erasure(it, &found))?;
+                if doubts_kind { meaning::check_kinds(&prepared, &found) } else { Ok(()) }
+            })
+            .await?;
             0
         }
     };

@@ -6,7 +6,7 @@ use super::edit::{Found, Refusal};
 use super::query::keys_with_state;
 use crate::Process;
 use axum::http::StatusCode;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tarn_plan::edit::Prepared;
 use tarn_plan::query::Reading;
 
@@ -33,6 +33,31 @@ pub(super) fn check_erasure(prepared: &Prepared, found: &Found) -> Result<(), Re
     let with_state = |readings| <[Reading]>::iter(readings).filter(|it| found.contains(&it.key));
     let clash = prepared.given.iter().map(|(_, readings)| with_state(readings)).find(|it| it.clone().count() > 1);
     clash.map_or(Ok(()), |readings| Err(ask(prepared, "has state for both", readings)))
+}
+
+/// Whether the stages that any of an erasure's keys fit may mean different things by them.
+pub(super) fn has_several_kinds(prepared: &[Prepared]) -> bool {
+    BTreeSet::from_iter(prepared.iter().filter(|it| !it.given.is_empty()).map(|it| &it.key_kind)).len() > 1
+}
+
+/// An erasure cannot be undone, so it does not take both a card and a terminal for having one number.
+pub(super) fn check_kinds(prepared: &[Prepared], found: &Found) -> Result<(), Refusal> {
+    let mut by_place = BTreeMap::new();
+    for Prepared { change, given, key_kind, .. } in prepared {
+        let Some(found) = found.get(&change.stage) else { continue };
+        for (place, readings) in given {
+            let Some(reading) = readings.iter().find(|it| found.contains(&it.key)) else { continue };
+            let (_, by_kind) = by_place.entry(place).or_insert((&reading.json, BTreeMap::<_, Vec<_>>::new()));
+            by_kind.entry(key_kind).or_default().push(&change.stage);
+        }
+    }
+    let Some((key, by_kind)) = by_place.values().find(|(_, by_kind)| by_kind.len() > 1) else { return Ok(()) };
+    let groups = Vec::from_iter(by_kind.values().map(|stages| format!("{stages:?}"))).join(" and in ");
+    let why = format!(
+        "{key} has state in {groups}, which are keyed apart and may mean different things by it, so nothing was changed; \
+         name the stages that you mean with --stages, or add --any-kind to erase it from all"
+    );
+    Err((StatusCode::BAD_REQUEST, why))
 }
 
 /// The readings that have state, among those that are in doubt.

@@ -32,6 +32,12 @@ pub struct Terms {
     /// For each lookup, in words: the stages with state, the lookups and the outputs that its records go on to.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub after_lookups: BTreeMap<String, BTreeSet<String>>,
+    /// For each stage in which records wait, the side of each output, lookup and stage with state that has only one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub sides: BTreeMap<String, BTreeMap<String, Side>>,
+    /// In an import: the sources that had given its state records, and now start at another place.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub moved_sources: BTreeSet<String>,
     /// What a compiler has noted for its own check of the next version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub notes: Option<serde_json::Value>,
@@ -40,6 +46,15 @@ pub struct Terms {
     /// The names of its models. Its log says which version of each a step used.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub models: Vec<String>,
+}
+
+/// How something gets the records that also go to a stage in which they wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// Before they have waited.
+    Beside,
+    /// Once they have.
+    After,
 }
 
 impl Terms {

@@ -329,7 +329,8 @@ impl<'a> Upgrade<'a> {
             stored.iter().enumerate().map(|(index, it)| self.outline(it.iter().map(|it| &**it), rule_of(index)));
         let now = routes.iter().map(|it| self.outline(it.stages(), Some(&it.rule)));
         let (matching, consent) = (Matching::new(before.collect(), now.collect()), self.discarding(output));
-        if let Some(stage) = matching.find_move(|source| self.is_inherited(source)) {
+        let goes_on = |source: &str| self.is_inherited(source) || self.former.terms.moved_sources.contains(source);
+        if let Some(stage) = matching.find_move(goes_on) {
             return Some(format!(
                 "{output} would miss the rows that wait in {stage}, or get them twice, since it has moved past that. Put it back, \
                  or accept that with {consent} If one rule is only edited and another is added or dropped, make two upgrades"

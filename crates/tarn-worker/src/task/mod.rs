@@ -443,10 +443,7 @@ impl TaskRunner {
             Timing { watermark: watermark.unwrap_or(told.watermark), shares, release_marks, ..Timing::default() };
         self.source.iter().for_each(|source| now.watermark.read_us = source.read_us());
         let before = std::mem::replace(told, now.clone());
-        // No cut holds a table's read mark, by which its successor tells a row's new key from a race. So a step follows each.
-        let writes_table = || self.process.job.plan.vertices[self.vertex.0].table.is_some();
-        let owes_mark = event_time.has_read_mark && self.last_watermark.is_unlogged() && writes_table();
-        let is_news = now != before || owes_mark;
+        let is_news = now != before;
         let as_of = as_of.filter(|_| now.watermark.time_us != before.watermark.time_us);
         let shares = now.shares.filter(|shares| Some(shares) != before.shares.as_ref());
         let timed = self.source.as_ref().filter(|_| event_time.is_timed_source);

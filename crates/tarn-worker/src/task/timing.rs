@@ -8,12 +8,7 @@ pub(super) struct LastWatermark(Option<Timing>);
 
 impl LastWatermark {
     pub fn must_log(&self, timing: &Timing) -> bool {
-        self.is_unlogged() || *timing != self.unchanged()
-    }
-
-    /// Whether a replay from the last cut would be told no watermark.
-    pub fn is_unlogged(&self) -> bool {
-        self.0.is_none()
+        self.0.is_none() || *timing != self.unchanged()
     }
 
     /// The timing for a step that has logged this.

@@ -79,6 +79,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         table: Stream<(K, Option<V>), J>,
         join: impl Fn(T, Option<&V>) -> U + Send + Sync + 'static,
     ) -> Stream<U, K> {
+        table.note_as_table_of(name);
         let table = table.key_by(|(key, _)| key.clone());
         let both = self.meet(name, table);
         both.note_keyed_values::<Option<V>>(name);

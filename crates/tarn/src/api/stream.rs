@@ -150,6 +150,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         self.add_key(key_of, Some(respelling(respell)))
     }
 
+    pub(crate) fn note_as_table_of(&self, join: &str) {
+        let joined = self.flow.feeds().into_iter().map(|feed| [feed.stage, join.to_owned()]);
+        self.graph.borrow_mut().joined_tables.extend(joined);
+    }
+
     fn add_key<J: Data>(
         self,
         key_of: impl Fn(&T) -> J + Send + Sync + 'static,

@@ -113,6 +113,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
             (table.lack_of_watermark().or(self.lack_of_watermark()), table.sources_apart_from(&self));
         let shares_no_source = own_sources == table.sources();
         self.show_state(name, as_of::show::<V>);
+        table.note_as_table_of(name);
         let both = self.merge(table.key_by(|change| change.key.clone()));
         let mut graph = both.graph.borrow_mut();
         graph.note_state(name, tarn_plan::program::VERSIONS);

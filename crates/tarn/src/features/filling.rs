@@ -38,7 +38,9 @@ impl Needs {
     fn unmet<'a>(&'a self, stage: &str, former: &Plan, heirs: &BTreeSet<String>) -> BTreeMap<&'a String, u64> {
         let kept_us = |feature: &String| match former.terms.histories_us.get(stage) {
             // With sources that all start afresh, it has all the records that it would in a new job.
-            _ if !heirs.contains(stage) => self.sources.iter().any(|it| heirs.contains(it)).then_some(0),
+            _ if !heirs.contains(stage) => {
+                self.sources.iter().any(|it| heirs.contains(it) || former.terms.moved_sources.contains(it)).then_some(0)
+            }
             Some(kept_us) => Some(kept_us.get(feature).copied().unwrap_or(0)),
             // An import or an early release does not say how much it has of a feature.
             None => former.shape(stage, &format!("feature {feature:?}")).is_none().then_some(0),

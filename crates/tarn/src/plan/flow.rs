@@ -108,6 +108,7 @@ impl<T: Data> Feed<T> {
             port: port.number,
             records,
             is_broadcast: matches!(route, Route::Broadcast),
+            keeps_key: matches!(route, Route::SameKey),
             inlet: Box::new(move |wiring| Box::new(wiring.writer(port))),
         });
         graph.add_node(from, Label::After(stage), move |wiring| {

@@ -22,6 +22,7 @@ use crate::task::{Replicas, Task};
 use crate::upgrade::succession::{Kept, Succession};
 use futures::future::BoxFuture;
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::rc::Rc;
@@ -78,6 +79,8 @@ pub(crate) struct Graph {
     pub views: BTreeMap<String, View>,
     /// For each stage that has keys, how an edit of its state is read.
     pub editors: BTreeMap<String, Editor>,
+    /// For each join of a table, the stage that gives it the table's changes, and its own.
+    pub joined_tables: Vec<[String; 2]>,
     /// For each stage that keeps broadcast state, what makes a standby's copy.
     pub replicas: BTreeMap<String, fn() -> Box<dyn AnyReplica>>,
     /// The stages that may have collections, each with the timers that it may set.
@@ -135,6 +138,8 @@ pub(crate) struct Edge {
     pub port: usize,
     /// Whether it takes each record to every task.
     pub is_broadcast: bool,
+    /// Whether its records keep the key that they had.
+    pub keeps_key: bool,
     pub inlet: Recipe<Box<dyn Inlet>>,
     pub records: Shape,
 }
@@ -368,6 +373,8 @@ impl Program for Graph {
                 changelogs: self.succession.changelogs.clone(),
                 has_whole_changelogs: !self.succession.changelogs.is_empty(),
                 after_lookups: self.after_lookups(),
+                sides: self.sides(),
+                moved_sources: BTreeSet::new(),
                 notes: self.succession.compiler.as_ref().map(|it| it.notes()),
                 histories_us: self.succession.histories_us.clone(),
                 models: self.models.iter().map(|model| model.name.clone()).collect(),
@@ -385,7 +392,10 @@ impl Program for Graph {
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
         let former = self.succession.renamed(former);
         let heirs = self.succession.heirs(&former)?;
-        self.check_lookups(&former, &heirs).map(|()| heirs)
+        self.check_lookups(&former, &heirs)?;
+        self.check_crossings(&former, &heirs)?;
+        self.check_refills(&former, &heirs)?;
+        Ok(heirs)
     }
 
     fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
@@ -541,6 +551,7 @@ impl Graph {
             read: Vec::new(),
             destinations: Vec::new(),
             backlog: None,
+            earlier_read_us: Rc::default(),
         })
     }
 }
@@ -558,6 +569,9 @@ pub(crate) struct Wiring<'a> {
     pub destinations: Vec<usize>,
     /// That of the task's source, if only its exits learn the records' times.
     pub backlog: Option<crate::operators::roles::Shared<crate::backlog::reading::BacklogReader>>,
+    /// In a task that writes a table beside others: the highest read mark of its earlier steps. Each cut holds it, since
+    /// a successor's first records could not otherwise be told from a race.
+    pub earlier_read_us: Rc<Cell<u64>>,
 }
 
 impl Wiring<'_> {

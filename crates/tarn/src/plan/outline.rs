@@ -33,10 +33,15 @@ impl StageLinks {
 
     /// The stages and the streams that the records of `stage` go on to.
     pub fn after<'a>(&'a self, stage: &'a str) -> (BTreeSet<&'a str>, BTreeSet<&'a str>) {
+        self.after_but_for(stage, None)
+    }
+
+    /// Those that they reach without passing `barred`.
+    pub fn after_but_for<'a>(&'a self, stage: &'a str, barred: Option<&str>) -> (BTreeSet<&'a str>, BTreeSet<&'a str>) {
         let (mut later, mut ahead) = (BTreeSet::new(), vec![stage]);
         while let Some(earlier) = ahead.pop() {
             let readers = self.inputs.iter().filter(|(_, inputs)| inputs.iter().any(|it| it == earlier));
-            ahead.extend(readers.map(|(reader, _)| &**reader).filter(|reader| later.insert(*reader)));
+            ahead.extend(readers.map(|(reader, _)| &**reader).filter(|it| Some(*it) != barred && later.insert(*it)));
         }
         let fed = self.sinks.iter().filter(|(_, inputs)| inputs.iter().any(|it| it == stage || later.contains(&**it)));
         let streams = fed.map(|((_, stream), _)| &**stream).collect();

@@ -312,7 +312,7 @@ impl Task {
     /// The same code makes the same keys, but may have yet to show that they are like those of the code before it.
     fn keep_doubts(&self, former: Former<'_>) -> Result<(), Failure> {
         if former.is_same_code {
-            let (_, doubted) = blame(self.first_stage(), || read_meta(former.meta))?;
+            let (_, doubted, _) = blame(self.first_stage(), || read_meta(former.meta))?;
             let is_heir = |stage: &str| former.heirs.contains(stage) && self.stage_names().any(|own| own == stage);
             self.key_types.borrow_mut().take_on(doubted, is_heir);
         }

@@ -48,7 +48,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use rounds::Circuit;
 use serde::{Deserialize, Serialize};
-use std::cell::{OnceCell, Ref, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, Ref, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -99,6 +99,8 @@ pub(crate) struct Task {
     /// If they come with keys.
     key_sample: Option<KeySample>,
     key_types: RefCell<KeyTypes>,
+    /// See [`Wiring::earlier_read_us`].
+    earlier_read_us: Rc<Cell<u64>>,
     /// The job's stages that may have collections.
     processes: BTreeSet<String>,
     watch: Watch,
@@ -138,9 +140,11 @@ pub(crate) struct Meta {
     defaults: BTreeMap<String, Vec<u8>>,
 }
 
-fn read_meta(bytes: &[u8]) -> Result<(Meta, KeyTypes)> {
+/// Also gives what may follow it: the types of keys that are in doubt, and then [`Wiring::earlier_read_us`].
+fn read_meta(bytes: &[u8]) -> Result<(Meta, KeyTypes, u64)> {
     let (meta, rest) = postcard::take_from_bytes(bytes)?;
-    Ok((meta, if rest.is_empty() { KeyTypes::default() } else { postcard::from_bytes(rest)? }))
+    let (key_types, rest) = if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
+    Ok((meta, key_types, if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? }))
 }
 
 /// A task's slots, and one stage's part of its meta.
@@ -216,6 +220,7 @@ impl Task {
             records: 0,
             key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
             key_types: RefCell::default(),
+            earlier_read_us: wiring.earlier_read_us,
             processes: graph.processes.keys().cloned().collect(),
             watch: Watch::default(),
             checks: SpotChecks::new(graph.interpreter.clone(), graph.is_scrutinized),
@@ -396,11 +401,12 @@ impl Stages for Task {
 
 impl Restoring for Task {
     fn restore(&mut self, meta: &[u8], state: &mut State) -> Result<(), Failure> {
-        let (Meta { mut slots, mut parts, figures, awaited_turn, .. }, key_types) = match meta {
+        let (Meta { mut slots, mut parts, figures, awaited_turn, .. }, key_types, read_us) = match meta {
             [] => Default::default(),
             _ => blame(self.first_stage(), || read_meta(meta))?,
         };
         self.key_types.replace(key_types);
+        self.earlier_read_us.set(read_us);
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
             blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }
@@ -458,9 +464,10 @@ impl Restoring for Task {
                 meta.parts.insert(stage.to_owned(), part.into());
             }
         }
-        blame(self.first_stage(), || match &*self.key_types.borrow() {
-            key_types if key_types.is_empty() => Ok(postcard::to_stdvec(&meta)?),
-            key_types => Ok(postcard::to_stdvec(&(meta, key_types))?),
+        blame(self.first_stage(), || match (&*self.key_types.borrow(), self.earlier_read_us.get()) {
+            (key_types, 0) if key_types.is_empty() => Ok(postcard::to_stdvec(&meta)?),
+            (key_types, 0) => Ok(postcard::to_stdvec(&(meta, key_types))?),
+            (key_types, read_us) => Ok(postcard::to_stdvec(&(meta, key_types, read_us))?),
         })
     }
 }

@@ -467,3 +467,34 @@ fn broadcast_state_is_the_same_after_a_takeover_however_far_the_standby_had_deco
         assert!(rows(&mut pair.primary.1) == rows(&mut steady.primary.1), "the rows differ in round {round}");
     }
 }
+
+#[test]
+fn a_tables_writer_has_its_read_mark_from_the_cut_that_it_starts_at() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Sale {
+        shop: u32,
+    }
+
+    let job = Job::new("test");
+    let sales = job.source("read", "in", Json).key_by(|sale: &Sale| sale.shop);
+    sales.sink_to_table(crate::Table::upsert("sales").writers(2));
+    let bench = Bench::of(job);
+    let (sale, mut state) = (bench.frame(br#"{"shop": 1}"#), bench.state());
+    let mut rows = StepOutput { channels: vec![Vec::new(); 2], ..StepOutput::default() };
+    let input = StepInput { frames: &[(VertexId(0), &sale)], ..nothing() };
+    bench.task(1, &[], &mut state).unwrap().run(input, &mut state, &mut rows).unwrap();
+    let frame = rows.channels.concat();
+    let write = |task: &mut Box<dyn Stages>, state: &mut State| {
+        let (input, mut output) = (StepInput { frames: &[(VertexId(1), &frame)], ..nothing() }, StepOutput::default());
+        task.run(input, state, &mut output).unwrap();
+        output.sink
+    };
+    let mut former = bench.task(2, &[], &mut state).unwrap();
+    let unmarked = write(&mut former, &mut state);
+    let watermark = Watermark { read_us: 5, ..Watermark::default() };
+    former.run(StepInput { watermark, clock_us: 9, ..nothing() }, &mut state, &mut StepOutput::default()).unwrap();
+    let meta = former.cut(&mut state).unwrap();
+    let marked = write(&mut former, &mut state);
+    assert_ne!(marked, unmarked);
+    assert_eq!(write(&mut bench.task(2, &meta, &mut state).unwrap(), &mut state), marked);
+}

@@ -15,7 +15,7 @@ fn stage(name: &str) -> String {
 }
 
 impl Graph {
-    fn is_lookup(&self, stage: &str) -> bool {
+    pub(super) fn is_lookup(&self, stage: &str) -> bool {
         self.succession.shapes.get(stage).is_some_and(|it| it.contains_key(ANSWERS.0))
     }
 

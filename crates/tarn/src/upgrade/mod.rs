@@ -1,7 +1,9 @@
 //! What a job takes on from an earlier version of itself.
 
+mod crossings;
 pub(crate) mod defaults;
 mod lookups;
 pub(crate) mod migration;
 pub(crate) mod outliving;
+mod refills;
 pub(crate) mod succession;

@@ -144,6 +144,7 @@ pub(super) async fn make_up(
             _ => continue,
         }
         plan.state.remove(*stage);
+        plan.terms.moved_sources.insert((*stage).clone());
     }
     news.extend(super::tables::drop_backfilled(job, instance, origin, &mut plan).await?);
     let heirs = heirs_of(&plan)?;

@@ -18,7 +18,9 @@ use crate::step::fault::{Fault, Result};
 use crate::step::pipe::Reader;
 pub(crate) use floats::NamedFloats;
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::marker::PhantomData;
+use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::{Keyed, Message, StreamId, Written};
 use xxhash_rust::xxh3::xxh3_64;
@@ -100,7 +102,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         }
         graph.add_node(vertex, Label::After(arrived.stage), move |wiring| Rows {
             input: wiring.reader(arrived.port),
-            read_us: 0,
+            earlier_read_us: wiring.earlier_read_us.clone(),
             may_race: is_dealt_by_key && wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism > 1,
             id: wiring.setting.plan.table_id(wiring.setting.vertex),
         });
@@ -136,8 +138,7 @@ struct Rows {
     id: StreamId,
     /// Whether another task could write the same row.
     may_race: bool,
-    /// The highest read mark of its earlier steps. A replay may know a lower one, which is as true.
-    read_us: u64,
+    earlier_read_us: Rc<Cell<u64>>,
 }
 
 impl Operator for Rows {
@@ -148,7 +149,7 @@ impl Operator for Rows {
             let mut message = Message::new(sorted.as_ref().map(|sorted| sorted.text.as_bytes()), json.text.as_bytes());
             if self.may_race {
                 let (key, arrived_us) = (xxh3_64(step.keys.bytes(tag.key)), step.input.clock_us);
-                message.headers = Keyed { key, arrived_us, read_us: self.read_us }.encode(&mut headers);
+                message.headers = Keyed { key, arrived_us, read_us: self.earlier_read_us.get() }.encode(&mut headers);
                 stand_in.get_or_insert_with(|| xxh3_64(message.value));
             }
             let written = Written { stream: self.id, message };
@@ -160,7 +161,7 @@ impl Operator for Rows {
                 step.output.stand_ins.replace(None, start..step.output.sink.len(), hash);
             }
         }
-        self.read_us = self.read_us.max(step.watermark.read_us.min(step.input.clock_us));
+        self.earlier_read_us.update(|read_us| read_us.max(step.watermark.read_us.min(step.input.clock_us)));
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! stage's operator then carries it out through an [`Editing`], and that depends only on the state, as any step does.
 
 mod entries;
+mod kinds;
 mod prepare;
 
 pub(crate) use entries::{Entries, address};

@@ -60,6 +60,10 @@ impl Editor {
         Editor { entries: Some(entries), ..Editor::new::<K>() }
     }
 
+    pub fn has_entries(&self) -> bool {
+        self.entries.is_some()
+    }
+
     pub fn allow(
         &mut self,
         part: Part,
@@ -254,12 +258,13 @@ impl Graph {
             owner_of: |key| key,
             change: Change { stage: stage.to_owned(), keys, action, is_erasure },
             is_queryable: self.views.contains_key(stage),
+            key_kind: self.key_kind(stage),
             given,
             setting_words: Default::default(),
         }
     }
 
-    fn vertex_with(&self, stage: &str) -> VertexId {
+    pub(super) fn vertex_with(&self, stage: &str) -> VertexId {
         let vertex = self.vertices.iter().position(|vertex| vertex.stages().any(|name| name == stage));
         VertexId(vertex.expect("each stage has a vertex"))
     }
@@ -311,7 +316,12 @@ impl Graph {
 
     /// Whether it is one of the two stages in which an endpoint keeps its ids and answers.
     fn remembers_requests(&self, stage: &str) -> bool {
+        self.endpoint_of_ids(stage).is_some()
+    }
+
+    /// The endpoint whose requests' ids are the stage's keys, if they are.
+    pub(super) fn endpoint_of_ids<'a>(&self, stage: &'a str) -> Option<&'a str> {
         let endpoint = stage.strip_suffix("-admit").or(stage.strip_suffix("-answer"));
-        endpoint.is_some_and(|endpoint| self.served().iter().any(|served| served.name == endpoint))
+        endpoint.filter(|endpoint| self.served().iter().any(|served| served.name == *endpoint))
     }
 }
