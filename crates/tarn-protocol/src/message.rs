@@ -237,6 +237,10 @@ pub struct Report {
     pub is_reading_checkpoint: bool,
     /// If it has a replica that lacks files, or a standby that may come to: the oldest checkpoint that it may read.
     pub counts_on: Option<Tick>,
+    /// It has yet to upload a part of the checkpoint that is being uploaded.
+    pub is_uploading: bool,
+    /// One of its primaries was appointed after that checkpoint's cut, and waits for a part that the store lacks and that it does not upload.
+    pub misses_part: bool,
     /// The snapshots that its disk has, which a rollback need not download.
     pub local: Vec<LocalCopies>,
     /// A takeover failed rule 8's check, so the job must roll back.
@@ -434,7 +438,7 @@ pub struct ProgressReport {
     pub tick: Tick,
     /// The latest cut that their standbys hold.
     pub cut_held: Tick,
-    /// The checkpoint that is being uploaded, once their workers have no part of it left to upload.
+    /// The checkpoint that is being uploaded, once their parts of it are stored, and their workers have none left to upload.
     pub uploaded: Tick,
     /// The latest cut at which they were stopping, and had nothing in flight.
     pub rested: Tick,

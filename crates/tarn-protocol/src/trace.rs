@@ -10,6 +10,8 @@ pub enum TraceEvent {
     Demoted,
     /// A part of a checkpoint was uploaded after its primary had been replaced.
     UploadedByFormer,
+    /// A primary that was appointed after a checkpoint's cut has seen to it that its part is stored, with its reserve in hand.
+    UploadedByHeir,
     /// A new primary has settled the log that it inherits, and starts to replay it.
     Settled,
     /// A new primary has replayed its log and passed rule 8's check.

@@ -78,6 +78,11 @@ impl Backlog {
         (start..end).map(|number| (number, self.closed[(number - self.first) as usize].clone()))
     }
 
+    /// The closed pieces that it still has, with their numbers.
+    pub fn closed(&self) -> Vec<(u64, Arc<Piece>)> {
+        (self.first..).zip(self.closed.iter().cloned()).collect()
+    }
+
     /// The store has the first `stored` pieces, and no reader needs those before `needed`.
     pub fn trim(&mut self, stored: u64, needed: u64) {
         self.handed_over = self.handed_over.max(stored);

@@ -69,7 +69,7 @@ pub use notes::hash_of_note;
 pub use pool::Pool;
 pub use slack::{Precedence, Slack, Turn, pace};
 pub use slots::retain_slots;
-pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Snapshot, SnapshotId};
+pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Promise, Snapshot, SnapshotId};
 pub use spool::Spool;
 pub use state::{Mark, Peek, SMALL_BYTES_MAX, Spot, State, Stats, same_words};
 pub use store::{Purge, with_keep_alive};

@@ -6,9 +6,13 @@
 //!
 //! A standby ends a generation at each [mark](crate::State::mark), but starts no sweep there. Once its store has switched to
 //! the primary's files of that moment, a sweep that writes nothing makes the rows of those generations clean.
+//!
+//! A [reserve](crate::State::reserve) is a sweep that copies rows to files of its own, and leaves them dirty. It is *dormant* at
+//! first: rows pay it, but it does not walk.
 
-use crate::cache::{Address, Arena, Flag, Header, Position, RowMut, RowRef};
-use crate::store::{Job, Store};
+use crate::cache::{Address, Arena, Flag, Header, Position, RowRef};
+use crate::snapshot::Promise;
+use crate::store::{Job, Step, Store};
 use crate::{Chore, Slack};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -32,6 +36,8 @@ pub(crate) enum Kind {
     Rewrite { has_news: bool },
     /// Nothing, because the store has the dirty rows already.
     Forget,
+    /// What has changed in the dirty rows, for a reserve.
+    Reserve,
 }
 
 /// How far sweeps have come: through all earlier generations, and up to a segment in this one.
@@ -76,13 +82,15 @@ pub(crate) struct Sweeps {
     /// The last generation of the last sweep that has started.
     swept: u32,
     pending: VecDeque<Sweep>,
+    /// It comes after all of those.
+    dormant: Option<(Sweep, Promise)>,
     /// Whether rows may be read from the store.
     pub is_spilled: bool,
 }
 
 impl Default for Sweeps {
     fn default() -> Sweeps {
-        Sweeps { generation: 1, swept: 0, pending: VecDeque::new(), is_spilled: false }
+        Sweeps { generation: 1, swept: 0, pending: VecDeque::new(), dormant: None, is_spilled: false }
     }
 }
 
@@ -116,8 +124,15 @@ impl Sweeps {
     /// Starts a sweep of the generations up to `last`, which has ended.
     pub fn start(&mut self, kind: Kind, last: u32, arena: &Arena, batch_bytes_max: usize, chore: Option<Chore>) {
         assert!(self.swept < last && last < self.generation, "sweeps take ended generations, in order");
-        self.pending.push_back(Sweep {
-            generations: std::mem::replace(&mut self.swept, last) + 1..=last,
+        assert!(self.dormant.is_none(), "a dormant reserve is owed the dirty rows first");
+        let sweep = self.next_sweep(kind, last, arena, batch_bytes_max, chore);
+        self.swept = last;
+        self.pending.push_back(sweep);
+    }
+
+    fn next_sweep(&self, kind: Kind, last: u32, arena: &Arena, batch_bytes_max: usize, chore: Option<Chore>) -> Sweep {
+        Sweep {
+            generations: self.swept + 1..=last,
             kind,
             cursor: Position { sequence: arena.sequences().start, offset: 0 },
             end_sequence: arena.sequences().end,
@@ -126,7 +141,34 @@ impl Sweeps {
             jobs: if let Kind::Rewrite { has_news } = kind { vec![Job::Clear { has_news }] } else { Vec::new() },
             later_jobs: Vec::new(),
             chore,
-        });
+        }
+    }
+
+    /// Starts a dormant reserve of the generations up to `last`, which has just ended, in the place of any earlier one.
+    pub fn start_reserve(&mut self, last: u32, arena: &Arena, batch_bytes_max: usize, promise: Promise) {
+        assert_eq!(last + 1, self.generation, "no row has changed since the mark");
+        let sweep = self.next_sweep(Kind::Reserve, last, arena, batch_bytes_max, Some(Chore::Checkpoint));
+        self.dormant = Some((sweep, promise));
+    }
+
+    #[inline]
+    pub fn has_dormant_reserve(&self) -> bool {
+        self.dormant.is_some()
+    }
+
+    /// Has a dormant reserve walk, and so come to an end.
+    pub fn wake_reserve(&mut self) {
+        if let Some((mut sweep, promise)) = self.dormant.take() {
+            sweep.later_jobs.push(Job::Reserve(Step::End(promise)));
+            self.pending.push_back(sweep);
+        }
+    }
+
+    /// Ends a dormant reserve, and gives its promise, if that or its generation says that it `is_needless`.
+    pub fn drop_reserve(&mut self, store: &Store, is_needless: impl Fn(u32, &Promise) -> bool) -> Option<Promise> {
+        let (_, promise) = self.dormant.take_if(|(sweep, promise)| is_needless(sweep.generation(), promise))?;
+        self.submit(store, Job::Reserve(Step::Drop));
+        Some(promise)
     }
 
     /// Gives the store a job, after those of the sweeps that have started.
@@ -149,8 +191,8 @@ impl Sweeps {
     /// Must be called before a row changes or moves.
     #[inline]
     pub fn collect(&mut self, arena: &mut Arena, address: Address) {
-        for sweep in &mut self.pending {
-            sweep.collect(arena.row_mut(address), self.is_spilled);
+        for sweep in self.pending.iter_mut().chain(self.dormant.as_mut().map(|(sweep, _)| sweep)) {
+            sweep.collect(arena, address, self.is_spilled);
         }
     }
 
@@ -164,6 +206,8 @@ impl Sweeps {
         mut work_bytes: usize,
         void: &mut Vec<Address>,
     ) -> bool {
+        let paid = self.dormant.as_mut().map(|(sweep, _)| std::mem::take(&mut sweep.jobs));
+        paid.into_iter().flatten().for_each(|job| self.submit(store, job));
         loop {
             // The first sweep holds up the others, so it may use the turn of any of them.
             let turn_of = |sweep: &Sweep| sweep.chore.map_or(Some(None), |chore| slack.try_turn(chore).map(Some));
@@ -197,7 +241,9 @@ impl Sweeps {
     }
 
     pub fn batch_bytes(&self) -> usize {
-        self.pending.iter().map(|sweep| sweep.batch.len() + sweep.jobs.iter().map(Job::size_bytes).sum::<usize>()).sum()
+        let sweeps = self.pending.iter().chain(self.dormant.as_ref().map(|(sweep, _)| sweep));
+        let jobs_bytes = |sweep: &Sweep| sweep.jobs.iter().chain(&sweep.later_jobs).map(Job::size_bytes).sum::<usize>();
+        sweeps.map(|sweep| sweep.batch.len() + jobs_bytes(sweep)).sum()
     }
 }
 
@@ -219,17 +265,24 @@ impl Sweep {
 
     /// Takes the row if it is owed, and then returns the bytes that it copied.
     #[inline]
-    fn collect(&mut self, mut row: RowMut<'_>, is_spilled: bool) -> Option<usize> {
+    fn collect(&mut self, arena: &mut Arena, address: Address, is_spilled: bool) -> Option<usize> {
+        let (mut row, dirtied_in) = arena.row_and_generation(address);
         if !self.is_owed(row.header) {
             return None;
         }
         let is_deleted = row.header.body_bytes() == 0;
         let is_wanted = match self.kind {
-            Kind::Changed | Kind::ChangedRows => !row.header.is_void(),
+            Kind::Changed | Kind::ChangedRows | Kind::Reserve => !row.header.is_void(),
             Kind::Rewrite { .. } => !is_deleted,
             Kind::Forget => false,
         };
         let copied_bytes = if is_wanted { self.write(row.as_ref()) } else { 0 };
+        if self.kind == Kind::Reserve {
+            // It is as if the row had been written again just after the mark, and so it is owed only to later sweeps.
+            row.header.make_dirty(self.generation() + 1, self.generation());
+            *dirtied_in = (self.generation() + 1).max(*dirtied_in);
+            return Some(copied_bytes);
+        }
         // The store has a deleted row's old value for a while yet, which matters only if the store is read.
         row.header.set(Flag::InStore, !is_deleted || (is_spilled && row.header.is(Flag::InStore)));
         row.header.set(Flag::Dirty, false);
@@ -255,7 +308,11 @@ impl Sweep {
 
     fn close_batch(&mut self, progress: Progress) {
         let has_news = self.kind != Kind::Rewrite { has_news: false };
-        self.jobs.push(Job::Write { batch: std::mem::take(&mut self.batch), progress, has_news });
+        let batch = std::mem::take(&mut self.batch);
+        self.jobs.push(match self.kind {
+            Kind::Reserve => Job::Reserve(Step::Write(batch)),
+            _ => Job::Write { batch, progress, has_news },
+        });
     }
 
     /// True when it has passed every row that it is owed.
@@ -276,7 +333,7 @@ impl Sweep {
                 arena.prefetch(address, 8 * header.size_bytes()..9 * header.size_bytes());
                 let copied_bytes = match header.is(Flag::Dead) {
                     true => None,
-                    false => self.collect(arena.row_mut(address), is_spilled),
+                    false => self.collect(arena, address, is_spilled),
                 };
                 if copied_bytes.is_some() && arena.row(address).header.is_void() {
                     void.push(address);

@@ -29,6 +29,22 @@ pub trait Checkpointing {
     /// If the task's upload completes a checkpoint, the one before that is `base`. Its part may use that one's files.
     fn name_base(&mut self, task: TaskId, base: Tick);
 
-    /// Gives up on a task's upload.
+    /// Gives up on a task's upload, or on looking for its part.
     fn cancel_upload(&mut self, task: TaskId);
+
+    /// Rule 6: all that a standby has been told to apply so far leads exactly to the cut of the checkpoint that is being uploaded.
+    /// It is to keep the means of making a snapshot of that cut, through later changes and a promotion.
+    fn keep_reserve(&mut self, standby: Role);
+
+    /// The task's reserve will not be uploaded.
+    fn drop_reserve(&mut self, task: TaskId);
+
+    /// Uploads the task's reserve and `part`, unless the store has the task's part by now, and stops looking for that. The former
+    /// primary may still be uploading too. Ends in [`Event::Uploaded`](super::Event::Uploaded) or
+    /// [`Event::ReserveLost`](super::Event::ReserveLost), even if the role has ended by then.
+    fn upload_reserve(&mut self, heir: Role, checkpoint: Tick, base: Tick, part: Bytes);
+
+    /// Looks for the task's part in the store, about once in a silence. Each look in vain gives
+    /// [`Event::PartMissing`](super::Event::PartMissing), and it ends in [`Event::Uploaded`](super::Event::Uploaded).
+    fn await_part(&mut self, heir: Role, checkpoint: Tick);
 }

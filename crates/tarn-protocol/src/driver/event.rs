@@ -28,6 +28,10 @@ pub enum Event {
     },
     /// A checkpoint's part is in the object store.
     Uploaded(Role, Tick),
+    /// It is not there yet.
+    PartMissing(Role, Tick),
+    /// No snapshot can be made of a reserve, as when its standby's role ended first.
+    ReserveLost(Role, Tick),
     /// A new standby is ready to be listed.
     CaughtUp(Role),
     /// These are now the snapshots that are whole on its disk. Each should stay for as long as the worker

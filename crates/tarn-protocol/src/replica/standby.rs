@@ -9,7 +9,7 @@ use crate::flow::{Inflow, Receipt};
 use crate::log::Fragments;
 use crate::message::{Body, FromStandby, ToStandby};
 use crate::replica::{Backlog, Cx};
-use crate::{Epoch, Role, Safeguard, Tick, Time, TraceEvent};
+use crate::{Epoch, Role, Safeguard, Tick, Time, TraceEvent, WorkerId};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -32,6 +32,7 @@ pub(crate) struct Standby {
 #[derive(Default)]
 struct Feed {
     from: Epoch,
+    primary: WorkerId,
     steps: Inflow,
     pieces: Inflow,
     /// How many pieces the primary has been told of. It is told of no more while the driver is behind.
@@ -70,11 +71,15 @@ impl Standby {
                 self.follow_files(cx, cut.tick);
             }
             self.log.drop_before(cut.offset);
-            self.applied.as_mut().expect("a cut is held only after the first").revise(cut);
+            let applied = self.applied.as_mut().expect("a cut is held only after the first");
+            applied.revise(cut);
+            if applied.tick == cx.progress().uploading {
+                cx.post.uploads.reserve(cx.driver, self.role, applied, self.feed.primary);
+            }
         }
         let from = cx.placement(self.role.task).incarnation;
         if from != self.feed.from {
-            self.feed = Feed { from, ..Feed::default() };
+            self.feed = Feed { from, primary: cx.placement(self.role.task).primary, ..Feed::default() };
             if self.applied.is_some() {
                 cx.driver.forget(self.role);
             }

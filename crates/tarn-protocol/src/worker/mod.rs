@@ -314,10 +314,17 @@ impl Worker {
                 *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, meta)));
             }
             Event::Uploaded(role, checkpoint) => {
-                cx.post.uploads.on_uploaded(role.task, checkpoint);
-                if !cx.assignment().is_primary(role) {
+                let is_own = cx.post.uploads.on_uploaded(role.task, checkpoint);
+                if is_own && role.since > checkpoint.epoch {
+                    cx.driver.mark(role.task, TraceEvent::UploadedByHeir);
+                } else if is_own && !cx.assignment().is_primary(role) {
                     cx.driver.mark(role.task, TraceEvent::UploadedByFormer);
                 }
+            }
+            Event::PartMissing(heir, checkpoint) => cx.post.uploads.on_missing(heir.task, checkpoint),
+            Event::ReserveLost(heir, checkpoint) => {
+                cx.post.uploads.on_reserve_lost(cx.driver, heir.task, checkpoint);
+                roles.inherit_parts(cx);
             }
             Event::Unarchived { primary: role, .. }
             | Event::ReadAfterSeal(role, _)
@@ -399,6 +406,8 @@ impl Worker {
             lacks_files: self.lacks_files,
             is_reading_checkpoint: self.is_reading_checkpoint,
             counts_on: self.counts_on,
+            is_uploading: record.progress.uploading != Tick::ZERO && self.post.uploads.is_uploading(),
+            misses_part: self.post.uploads.misses_part(),
             local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
@@ -543,6 +552,7 @@ impl Worker {
         }
         self.roles.follow_progress(cx);
         if new_epoch {
+            self.roles.inherit_parts(cx);
             self.gate
                 .release()
                 .into_iter()

@@ -3,7 +3,7 @@
 use crate::replica::Cx;
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::standby::Standby;
-use crate::{Halt, JobPhase, Role, TaskId, TraceEvent};
+use crate::{Halt, JobPhase, Role, Safeguard, TaskId, TraceEvent};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 
@@ -121,6 +121,14 @@ impl Roles {
             self.0.extend(role_state.map(|role_state| (task, role_state)));
         }
         self.primaries_mut().for_each(|primary| primary.follow_assignment(cx));
+    }
+
+    /// Rule 6: each primary answers for its task's part of the checkpoint that is being uploaded, whoever recorded the cut.
+    pub fn inherit_parts(&mut self, cx: &mut Cx) {
+        let is_kept = cx.config().keeps(Safeguard::FormerParts);
+        for primary in self.primaries_mut().filter(|_| is_kept) {
+            cx.post.uploads.inherit(cx.driver, &cx.shared.record, primary.role);
+        }
     }
 
     /// Acts on a complete cut, or on a rollback's target.

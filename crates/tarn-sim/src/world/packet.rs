@@ -65,6 +65,8 @@ pub(crate) enum Cargo {
     Follow(Role, Tick),
     /// A worker has read a part of a checkpoint from its own disk, and can send it.
     Upload(TaskId, Tick),
+    /// It is time for an heir to look for its task's part again.
+    AwaitPart(Role, Tick),
     /// A worker's own disk gets round to reading the archive.
     Unarchive {
         primary: Role,
@@ -113,6 +115,8 @@ pub(crate) enum Call {
         files: Files,
         part: Bytes,
     },
+    /// An heir's look for its task's part.
+    FindPart(Role, Tick),
     Download(Role, Tick),
     /// For a thin standby, or for what it has become.
     ReadPart(TaskId, Tick),
@@ -272,7 +276,7 @@ impl Call {
             | Call::Opening(_)
             | Call::Write(_)
             | Call::GreetOutput(..) => Store::Output,
-            Call::Upload { .. }
+            Call::Upload { .. } | Call::FindPart(..)
             | Call::Download(..)
             | Call::Inspect(_)
             | Call::ReadPart(..)

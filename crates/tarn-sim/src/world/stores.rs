@@ -164,10 +164,16 @@ impl World {
             Call::Upload { primary, checkpoint, base, files, part } => {
                 if base >= *pruned || checkpoint <= *pruned {
                     bases.insert((checkpoint, primary.task), base);
-                    checkpoints.insert((checkpoint, primary.task), (files, part));
+                    let rows = files.rows();
+                    let replaced = checkpoints.insert((checkpoint, primary.task), (files, part));
+                    assert!(replaced.is_none_or(|(files, _)| files.rows() == rows), "a cut is the same whoever stores it");
                 }
                 Some(Reply::Event(Event::Uploaded(primary, checkpoint)))
             }
+            Call::FindPart(heir, checkpoint) => Some(Reply::Event(match checkpoints.get(&(checkpoint, heir.task)) {
+                Some(_) => Event::Uploaded(heir, checkpoint),
+                None => Event::PartMissing(heir, checkpoint),
+            })),
             Call::Download(primary, checkpoint) => {
                 Some(Reply::Downloaded(primary, checkpoints.get(&(checkpoint, primary.task)).cloned()))
             }

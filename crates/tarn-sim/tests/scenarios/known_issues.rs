@@ -29,18 +29,6 @@ fn records_hardly_wait_for_new_standbys() {
     }
 }
 
-/// wide-501. Only a primary has its task's state as of a checkpoint's cut, so nobody else can upload its part.
-#[test]
-#[should_panic(expected = "the checkpoint was given up")]
-fn a_checkpoint_outlives_the_death_of_a_primary_that_owes_a_part() {
-    let (mut sim, checkpoint, _) = checkpoints::start();
-    sim.crash(sim.primary(MIDDLE));
-    sim.run_until_next(Moment::Checkpoint);
-    let complete = sim.record().progress.checkpoint;
-    sim.finish();
-    assert!(complete == checkpoint, "the checkpoint was given up");
-}
-
 /// state-49. Members are admitted only as cuts complete, and a restore has none. So the lost tasks go to the survivors, though an
 /// empty machine is back long before their downloads end.
 #[test]

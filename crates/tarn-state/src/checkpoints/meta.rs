@@ -6,6 +6,7 @@
 use super::layout::{Contents, Listed, Part, object_name};
 use super::{Checkpoints, unavailable};
 use crate::error::Result;
+use crate::folder::random_word;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,8 +26,11 @@ impl Checkpoints {
     /// Moves a large meta out of `part` and into the store.
     pub(super) async fn set_meta_apart(&self, part: &mut Part) -> Result<()> {
         if part.meta.len() > INLINE_BYTES_MAX {
-            let (meta, object) = (std::mem::take(&mut part.meta), object_name(part.task, part.tick, META_FILE));
+            let meta = std::mem::take(&mut part.meta);
             let listed = Listed::of_bytes(META_FILE, &meta);
+            // An heir's meta may have fewer frames than the primary's, and must not replace that.
+            let suffix = if self.is_contesting { format!("-{:016x}", random_word()) } else { String::new() };
+            let object = object_name(part.task, part.tick, format!("{META_FILE}{suffix}"));
             self.store.put(&self.file_path(&object), meta.into()).await.map_err(unavailable)?;
             self.uploaded_bytes.fetch_add(listed.size_bytes, Relaxed);
             part.files.push((listed, Contents::Object(object)));

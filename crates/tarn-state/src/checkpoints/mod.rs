@@ -7,6 +7,7 @@
 //! JOB/INSTANCE/files/PREFIX/TICK_TASK_META   the meta of that part, if it is large
 //! JOB/INSTANCE/marker-N-of-M            empty; every process of the job must find it
 //! JOB/INSTANCE/parts/0_0_RANDOM         empty; a probe, for the moment in which a process joins
+//! JOB/INSTANCE/parts/TICK_0_contested   empty; two workers may write a part of that checkpoint, so nothing is pruned for it
 //! JOB/INSTANCE/claims/VERSION           which history the checkpoints belong to, if no other store says so
 //! JOB/INSTANCE/claims/VERSION_RANDOM    empty; a bid to write that version
 //! JOB/INSTANCE/control/NAME             a backup of something in the control store
@@ -42,6 +43,7 @@ mod buckets;
 mod claim;
 #[cfg(feature = "s3")]
 mod connections;
+mod contest;
 mod download;
 mod exchange;
 mod inventory;
@@ -119,6 +121,8 @@ pub struct Checkpoints {
     scrub_bytes: u64,
     /// An upload uses no object again that has not been read back since.
     distrusts_before: Option<Instant>,
+    /// Whether another worker may be writing the part that it uploads.
+    is_contesting: bool,
     uploaded_bytes: Arc<AtomicU64>,
     /// The parts of the latest checkpoint that it has restored from.
     parts_read: Arc<Mutex<BTreeSet<(Tick, TaskId)>>>,
@@ -190,6 +194,7 @@ impl Checkpoints {
             scrub_bytes: 0,
             pool: None,
             distrusts_before: None,
+            is_contesting: false,
             uploaded_bytes: Arc::default(),
             parts_read: Arc::default(),
             fetching: Arc::default(),

@@ -73,10 +73,11 @@ impl Snapshot {
 pub struct PendingSnapshot(oneshot::Receiver<Result<Snapshot>>);
 
 /// The writer's end of a [`PendingSnapshot`].
-pub(crate) type Promise = oneshot::Sender<Result<Snapshot>>;
+pub type Promise = oneshot::Sender<Result<Snapshot>>;
 
 impl PendingSnapshot {
-    pub(crate) fn new() -> (Promise, PendingSnapshot) {
+    /// One that is ready when the promise is kept, as by a [reserve](crate::State::reserve).
+    pub fn new() -> (Promise, PendingSnapshot) {
         let (promise, pending) = oneshot::channel();
         (promise, PendingSnapshot(pending))
     }

@@ -213,6 +213,7 @@ impl State {
     }
 
     fn start_sweep(&mut self, kind: Kind, chore: Option<Chore>) {
+        self.sweeps.wake_reserve();
         // The sweep's patches go on top of what is left from its time as a standby.
         self.write_backlog();
         let (generation, batch_bytes_max) = (self.sweeps.end_generation(), self.batch_bytes_max());
@@ -315,7 +316,7 @@ impl State {
 
     #[inline(always)]
     fn pay_sweeps(&mut self, address: Address) {
-        if !self.sweeps.is_idle() {
+        if !self.sweeps.is_idle() || self.sweeps.has_dormant_reserve() {
             std::hint::cold_path();
             self.sweeps.collect(&mut self.cache.arena, address);
         }

@@ -8,8 +8,8 @@ use crate::Chore;
 use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, copy_bytes};
 use crate::changes::{PREFETCHED_WHOLE_BYTES_MAX, records_of};
 use crate::error::{Error, Result};
-use crate::snapshot::Snapshot;
-use crate::store::{Job, Written};
+use crate::snapshot::{Promise, Snapshot};
+use crate::store::{Job, Step, Written};
 use crate::sweep::Kind;
 use tarn_segments::Record;
 
@@ -52,10 +52,23 @@ impl State {
         Mark { generation: self.marked, pieces: self.backlog.close() }
     }
 
+    /// Keeps the means of making a snapshot as of `mark`, which it has just given, in case its primary dies with the only one.
+    ///
+    /// That costs a copy of each dirty row that changes meanwhile. The `promise` is kept with the primary's files if it
+    /// [follows](State::follow) that mark, or else with files of its own once it acts as a primary. The reserve ends early if nobody
+    /// waits for it any more, or at the next.
+    pub fn reserve(&mut self, mark: Mark, promise: Promise) {
+        self.sweeps.submit(&self.store, Job::Reserve(Step::Begin(self.backlog.closed())));
+        self.sweeps.start_reserve(mark.generation, &self.cache.arena, self.batch_bytes_max(), promise);
+    }
+
     /// Starts switching to the files of the primary's snapshot at `mark`, which replace its own files and its changes up
     /// to then. Its rows stay as they are. It does nothing if the state has taken a snapshot of its own since the mark,
     /// or followed a later mark.
     pub fn follow(&mut self, mark: Mark, snapshot: Snapshot) {
+        if let Some(promise) = self.sweeps.drop_reserve(&self.store, |generation, _| generation == mark.generation) {
+            let _ = promise.send(Ok(snapshot.clone()));
+        }
         if !self.sweeps.has_taken(mark.generation) {
             self.sweeps.submit(&self.store, Job::Follow(mark, snapshot));
         }
@@ -69,7 +82,8 @@ impl State {
 
     /// Drops the changes that the store has by now, and bounds the rest.
     pub(super) fn tend_backlog(&mut self, written: &Written) {
-        if !self.sweeps.has_taken(written.followed.generation) {
+        // A reserve lies on the files from before, and so still needs those changes.
+        if !self.sweeps.has_taken(written.followed.generation) && !self.sweeps.has_dormant_reserve() {
             self.sweeps.start(Kind::Forget, written.followed.generation, &self.cache.arena, 0, Some(Chore::Checkpoint));
         }
         if !self.backlog.is_empty() {

@@ -62,6 +62,7 @@ impl State {
             self.usual_row_bytes = self.cache.usual_row_bytes();
         }
         (self.is_in_step, self.leads) = (true, true);
+        self.sweeps.wake_reserve();
         self.new_rows.rows.len()
     }
 

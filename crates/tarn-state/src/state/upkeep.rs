@@ -41,6 +41,10 @@ impl State {
         let written = self.store.written();
         self.store.set_leads(self.leads);
         self.store.look_for_arrival();
+        self.sweeps.drop_reserve(&self.store, |_, promise| promise.is_closed());
+        if self.leads {
+            self.sweeps.wake_reserve();
+        }
         self.tend_backlog(&written);
         self.report_memory();
         if self.sweeps.is_spilled {
@@ -187,6 +191,8 @@ impl State {
             self.relocate(address, Area::Log, header.room_bytes());
         } else if may_leave {
             if header.is(Flag::Dirty) {
+                // Only a reserve can be owed it.
+                self.pay_sweeps(address);
                 let row = self.cache.arena.row(address);
                 self.backlog.push(row.key(), |records| write_unswept(records, row));
             }

@@ -4,11 +4,13 @@ mod contact;
 mod merging;
 mod purges;
 mod reading;
+mod reserve;
 mod trail;
 
 pub use purges::Purge;
 pub(crate) use reading::Reading;
 pub use reading::with_keep_alive;
+pub(crate) use reserve::Step;
 pub(crate) use trail::Place;
 
 use crate::Chore;
@@ -48,6 +50,8 @@ pub(crate) enum Job {
     Follow(Mark, Snapshot),
     /// Make a snapshot of all that has been written.
     Snapshot(Promise, Chore),
+    /// Go on with a standby's reserve.
+    Reserve(Step),
     /// Fold until every file has been replaced.
     Purge(Purge),
     /// The last missing file has come, so the merges that were put off may start.
@@ -56,7 +60,7 @@ pub(crate) enum Job {
 
 impl Job {
     pub fn size_bytes(&self) -> usize {
-        if let Job::Write { batch, .. } = self { batch.len() } else { 0 }
+        if let Job::Write { batch, .. } | Job::Reserve(Step::Write(batch)) = self { batch.len() } else { 0 }
     }
 }
 
@@ -110,6 +114,7 @@ struct Changing {
     pieces_in_a_row: usize,
     is_merging: bool,
     purges: purges::Purges,
+    reserve: Option<reserve::Reserve>,
 }
 
 #[derive(Default)]
@@ -296,7 +301,7 @@ impl Shared {
             let size_bytes = job.size_bytes();
             // A batch takes several times as long to write as to gather, and the sweep's next turn must wait for both.
             let outcome = match job {
-                Job::Write { .. } if !is_urgent => self.pool.slack().run(Chore::Checkpoint, || self.perform(job)),
+                Job::Write { .. } | Job::Reserve(Step::Write(_)) if !is_urgent => self.pool.slack().run(Chore::Checkpoint, || self.perform(job)),
                 _ => self.perform(job),
             };
             if let Err(error) = outcome {
@@ -346,6 +351,7 @@ impl Shared {
                 self.trail.with(Trail::clear);
                 changing.purges.add(purge);
             }
+            Job::Reserve(step) => self.take_step(&mut changing.reserve, step)?,
             Job::Arrival => {}
             Job::Load => {
                 self.segments.load()?;

@@ -9,9 +9,9 @@ use tarn_connectors::Error;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Role, Tick};
+use tarn_protocol::{Halt, Role, Tick};
 use tarn_runtime::threads::{die, run_on};
-use tarn_state::{Checkpoints, Scrub, SnapshotId};
+use tarn_state::{Checkpoints, ReadyPart, Scrub, SnapshotId};
 use tokio::sync::oneshot;
 
 /// Does blocking work that the job may be waiting for, and so at ordinary priority.
@@ -42,28 +42,37 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Up
     // The event loop sends the base, and must not wake a task of a lowered runtime.
     let base = run_on(&process.transfers, base);
     let (Ok(snapshot), Ok(base)) = (unless_disk(kept.await), base.await) else { return };
-    let uploaded = async {
-        // A part in a store that no other worker sees would make the checkpoint seem complete.
-        process.job.store_check.await_confirmed(tarn_runtime::admission::Store::Checkpoints).await;
-        let files = || async {
-            sort(match store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await {
-                // Its proof has failed, or has met a lost object. The job may well go on from a standby, or from the last checkpoint.
-                Err(error @ (tarn_state::Error::Unsound(_) | tarn_state::Error::Checkpoint { .. })) => {
-                    die(format!("task {task} cannot be checkpointed: {error}"))
-                }
-                outcome => outcome,
-            })
-        };
-        let ready = persist("upload a checkpoint", files).await?;
-        persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
+    let files = || async {
+        sort(match store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await {
+            // Its proof has failed, or has met a lost object. The job may well go on from a standby, or from the last checkpoint.
+            Err(error @ (tarn_state::Error::Unsound(_) | tarn_state::Error::Checkpoint { .. })) => {
+                die(format!("task {task} cannot be checkpointed: {error}"))
+            }
+            outcome => outcome,
+        })
     };
-    match process.doubts.during(Store::Checkpoints, uploaded).await {
+    match send(&process, &store, files).await {
         Ok(()) => {
             process.pending_metrics.with(|it| it.uploaded(cut, snapshot.size_bytes() + part.len() as u64));
             process.inbox.done(Event::Uploaded(primary, cut));
         }
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
     }
+}
+
+/// Stores the part that `files` makes ready.
+pub(super) async fn send<F: Future<Output = tarn_connectors::Result<ReadyPart>>>(
+    process: &Process,
+    store: &Checkpoints,
+    files: impl FnMut() -> F,
+) -> Result<(), Halt> {
+    let uploaded = async {
+        // A part in a store that no other worker sees would make the checkpoint seem complete.
+        process.job.store_check.await_confirmed(tarn_runtime::admission::Store::Checkpoints).await;
+        let ready = persist("upload a checkpoint", files).await?;
+        persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
+    };
+    process.doubts.during(Store::Checkpoints, uploaded).await
 }
 
 /// Acts on a failure by its kind. A worker whose disk has failed ends, and the rest is sorted as a connector would.

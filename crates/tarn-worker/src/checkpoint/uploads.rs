@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_protocol::{TaskId, Tick};
 use tarn_runtime::threads::{BackgroundTask, die};
-use tarn_state::State;
+use tarn_state::{PendingSnapshot, State};
 use tokio::sync::oneshot;
 
 #[derive(Default)]
@@ -17,13 +17,21 @@ pub(crate) struct Uploads {
     bases: BTreeMap<TaskId, oneshot::Sender<Tick>>,
     /// States that have no role left, but have yet to write the snapshot that one of those errands waits for.
     writing: Vec<(TaskId, State)>,
+    /// Those of standbys, and of heirs that have not begun to upload theirs.
+    pub reserves: BTreeMap<TaskId, PendingSnapshot>,
 }
 
 impl Uploads {
-    pub fn start(&mut self, task: TaskId, upload: BackgroundTask, keeper: Arc<Keeper>, base: oneshot::Sender<Tick>) {
+    pub fn start(&mut self, task: TaskId, upload: BackgroundTask, keeper: Arc<Keeper>) {
         self.errands.insert(task, upload);
         self.keepers.insert(task, keeper);
-        self.bases.insert(task, base);
+    }
+
+    /// Gives the base of the task's upload, once that is named.
+    pub fn await_base(&mut self, task: TaskId) -> oneshot::Receiver<Tick> {
+        let (name_base, base) = oneshot::channel();
+        self.bases.insert(task, name_base);
+        base
     }
 
     /// The oldest checkpoint that any of them may read.

@@ -1,6 +1,7 @@
 //! Writing a task's part of a checkpoint, and starting from one.
 
 use super::WorkerDriver;
+use crate::checkpoint::heirs::{self, Legacy};
 use crate::checkpoint::store_io;
 use crate::checkpoint::store_io::Upload;
 use crate::ledger::scans::{Scans, Share};
@@ -8,10 +9,10 @@ use crate::replica::Replica;
 use crate::restore::{other_code, rescale};
 use bytes::Bytes;
 use futures::FutureExt;
-use tarn_protocol::worker::Checkpointing;
+use tarn_protocol::worker::{Checkpointing, Event};
 use tarn_protocol::{Repairs, Role, TaskId, Tick, Waiver};
 use tarn_runtime::threads::BackgroundTask;
-use tarn_state::Chore;
+use tarn_state::{Checkpoints, Chore};
 
 impl WorkerDriver {
     pub fn restore_from(&mut self, primary: Role, checkpoint: Tick, ledger: Option<Share>, repairs: Option<Repairs>) {
@@ -31,6 +32,25 @@ impl WorkerDriver {
             (BackgroundTask::start(&self.process.transfers, restore), repairs.unwrap_or_default());
         self.replicas
             .insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, keeper, background, false) });
+    }
+
+    fn store_for_upload(&self, task: TaskId) -> Checkpoints {
+        let process = &self.process;
+        let store = self.instance().checkpoints.of(task).clone().with_count(process.uploaded_bytes.clone());
+        let store = match self.awaits_checkpoint {
+            true => store,
+            false => store.with_scrub_over(process.job.settings.checkpoint_interval),
+        };
+        if self.is_verifying_stop { store.with_full_scrub() } else { store }.with_pool(&process.pool)
+    }
+
+    fn start_upload(&mut self, primary: Role, upload: impl Future<Output = ()> + Send + 'static) {
+        let upload = match self.awaits_checkpoint {
+            true => BackgroundTask::start(&self.process.transfers, upload),
+            false => self.process.bulk.start(upload),
+        };
+        let keeper = self.replica(primary).keeper().clone();
+        self.uploads.start(primary.task, upload, keeper);
     }
 }
 
@@ -71,24 +91,12 @@ impl Checkpointing for WorkerDriver {
 
     fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
-        let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
-        let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());
-        let store = match self.awaits_checkpoint {
-            true => store,
-            false => store.with_scrub_over(process.job.settings.checkpoint_interval),
-        };
-        let (store, keeper) = (store.with_pool(&process.pool), self.replica(primary).keeper().clone());
+        let (process, base) = (self.process.clone(), self.uploads.await_base(primary.task));
         let (id, scrub) = (self.snapshot_id(primary, checkpoint), self.replica(primary).scrub.clone());
         // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
         let keeping = store_io::keep_locally(process.clone(), id, kept.clone());
-        let store = if self.is_verifying_stop { store.with_full_scrub() } else { store };
-        let upload = Upload { primary, id, kept, part, base, scrub };
-        let upload = keeping.then(move |()| store_io::upload(process, store, upload));
-        let upload = match self.awaits_checkpoint {
-            true => BackgroundTask::start(&self.process.transfers, upload),
-            false => self.process.bulk.start(upload),
-        };
-        self.uploads.start(primary.task, upload, keeper, name_base);
+        let (store, upload) = (self.store_for_upload(primary.task), Upload { primary, id, kept, part, base, scrub });
+        self.start_upload(primary, keeping.then(move |()| store_io::upload(process, store, upload)));
     }
 
     fn name_base(&mut self, task: TaskId, base: Tick) {
@@ -97,5 +105,30 @@ impl Checkpointing for WorkerDriver {
 
     fn cancel_upload(&mut self, task: TaskId) {
         self.uploads.cancel(task);
+    }
+
+    fn keep_reserve(&mut self, standby: Role) {
+        let reserve = self.replica(standby).reserve_when_applied();
+        self.uploads.reserves.insert(standby.task, reserve);
+    }
+
+    fn drop_reserve(&mut self, task: TaskId) {
+        self.uploads.reserves.remove(&task);
+    }
+
+    fn upload_reserve(&mut self, heir: Role, checkpoint: Tick, base: Tick, part: Bytes) {
+        let Some(reserve) = self.uploads.reserves.remove(&heir.task) else {
+            self.uploads.cancel(heir.task);
+            return self.process.inbox.done(Event::ReserveLost(heir, checkpoint));
+        };
+        let legacy = Legacy { heir, id: self.snapshot_id(heir, checkpoint), base, reserve, part };
+        self.start_upload(heir, heirs::upload(self.process.clone(), self.store_for_upload(heir.task), legacy));
+    }
+
+    fn await_part(&mut self, heir: Role, checkpoint: Tick) {
+        let store = self.instance().checkpoints.of(heir.task).clone();
+        let looks = BackgroundTask::start(&self.process.transfers, heirs::await_part(self.process.clone(), store, heir, checkpoint));
+        let keeper = self.replica(heir).keeper().clone();
+        self.uploads.start(heir.task, looks, keeper);
     }
 }

@@ -19,6 +19,7 @@ impl WorkerDriver {
 impl Replication for WorkerDriver {
     fn retire(&mut self, role: Role) {
         let ended = self.end(role);
+        self.uploads.reserves.remove(&role.task);
         let tails = self.tails.remove(&role.task).or_else(|| Some(ended.as_ref()?.state.as_ref()?.tails()));
         let is_restored_here = |it: &Placement| it.primary == self.process.me.id && it.incarnation > role.since;
         if self.assignment.tasks.get(role.task.index()).is_some_and(is_restored_here) {

@@ -23,7 +23,7 @@ use tarn_plan::program::BroadcastCache;
 use tarn_protocol::worker::Backpressure;
 use tarn_protocol::{Halt, Repairs, Role};
 use tarn_runtime::threads::{BackgroundTask, die};
-use tarn_state::{Mark, Scrub, Snapshot, State};
+use tarn_state::{Mark, PendingSnapshot, Promise, Scrub, Snapshot, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     pub overdraft_bytes: u64,
     /// The checkpoint whose cut lies among those changes.
     pub coming_checkpoint: Option<ComingCheckpoint>,
+    /// How much is left to apply before the cut of which it is to keep a reserve, and who waits for that.
+    pub coming_reserve: Option<(u64, Promise)>,
     /// What fetches the files of the last checkpoint that a standby has reached.
     pub following: Option<BackgroundTask>,
     /// That of the files which it lacks. An upload that outlives the replica holds it too.
@@ -113,6 +115,7 @@ impl Replica {
             pending_changes,
             overdraft_bytes: 0,
             coming_checkpoint: None,
+            coming_reserve: None,
             following: None,
             keeper: None,
             is_excused: false,
@@ -275,15 +278,25 @@ impl Replica {
         self.coming_checkpoint = Some(ComingCheckpoint { after_bytes: self.pending_changes.complete_bytes(), follow });
     }
 
+    /// The complete changes that it has now end at a checkpoint's cut, of which it is to keep a [reserve](State::reserve).
+    pub fn reserve_when_applied(&mut self) -> PendingSnapshot {
+        let (promise, reserve) = PendingSnapshot::new();
+        self.coming_reserve = Some((self.pending_changes.complete_bytes(), promise));
+        reserve
+    }
+
     /// A fetch that is still under way is left to end. If each made way for the next, none might ever end.
     fn follow_if_at_checkpoint(&mut self) {
-        if let Some(state) = &mut self.state
-            && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
-        {
-            let mark = state.mark();
-            if self.following.as_ref().is_none_or(BackgroundTask::is_finished) {
-                self.following = (coming.follow)(mark);
-            }
+        let Some(state) = &mut self.state else { return };
+        let coming = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0);
+        let reserve = self.coming_reserve.take_if(|(after_bytes, _)| *after_bytes == 0);
+        if coming.is_none() && reserve.is_none() {
+            return;
+        }
+        let mark = state.mark();
+        reserve.into_iter().for_each(|(_, promise)| state.reserve(mark, promise));
+        if let Some(coming) = coming.filter(|_| self.following.as_ref().is_none_or(BackgroundTask::is_finished)) {
+            self.following = (coming.follow)(mark);
         }
     }
 
@@ -318,6 +331,7 @@ impl Replica {
         let Some(chunk) = self.pending_changes.pop().unwrap_or_else(|error| die(error)) else { return };
         state.apply(&chunk).unwrap_or_else(|error| die(error));
         self.coming_checkpoint.iter_mut().for_each(|coming| coming.after_bytes -= chunk.len() as u64);
+        self.coming_reserve.iter_mut().for_each(|(after_bytes, _)| *after_bytes -= chunk.len() as u64);
         self.cache.iter_mut().for_each(|cache| cache.note_changes(&chunk));
         self.is_cache_current = false;
     }

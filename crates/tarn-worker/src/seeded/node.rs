@@ -99,6 +99,9 @@ impl Node {
                     replicas.get_mut(&role)?.follow(mark, snapshot)
                 }
                 Note::Done(Event::Uploaded(_, cut)) => uploaded = Some(cut),
+                Note::Done(Event::ReserveLost(role, cut)) if replicas.contains_key(&role) => {
+                    panic!("the reserve of {cut} is lost")
+                }
                 Note::Halt(role, reason) if replicas.contains_key(&role) => panic!("the job has failed: {reason}"),
                 _ => {}
             }

@@ -45,6 +45,10 @@ pub struct World<'a> {
     /// Of the last complete checkpoint, and of the one that is being uploaded, with its uploader.
     complete: Rows,
     uploading: Option<(Rows, usize)>,
+    /// Whether that is an heir.
+    is_inherited: bool,
+    /// A former primary that goes on with its upload, and may replace its heir's part at any time until the next checkpoint.
+    rival: Option<usize>,
 }
 
 impl<'a> World<'a> {
@@ -76,6 +80,8 @@ impl<'a> World<'a> {
             at_cut: Rows::new(),
             complete: Rows::new(),
             uploading: None,
+            is_inherited: false,
+            rival: None,
         };
         world.roll_back(0);
         for first in (0..KEYS).step_by(20) {
@@ -109,6 +115,7 @@ impl<'a> World<'a> {
             75..78 if has_checkpoint => self.roll_back(place),
             78..81 => self.lose_an_object(),
             81..87 => self.set_gates(place),
+            87..95 if self.has_joined(other) => self.fail_during_a_checkpoint(other),
             _ => self.open_gates(),
         }
         self.pause();
@@ -129,6 +136,21 @@ impl<'a> World<'a> {
             }
             self.random.bool().then(|| self.cut());
         }
+    }
+
+    /// The heir may have its primary's files of that checkpoint, or have gone on for some cuts without them.
+    fn fail_during_a_checkpoint(&mut self, heir: usize) {
+        self.take_steps();
+        self.set_gates(heir);
+        self.begin_checkpoint();
+        for _ in 0..self.random.usize(..3) {
+            self.take_steps();
+            self.cut();
+            // The primary's upload makes no headway unless it takes rounds too.
+            if self.random.bool() { self.pause() } else { self.take_round_on(heir) }
+        }
+        self.take_over(heir);
+        self.random.bool().then(|| self.take_steps());
     }
 
     fn pass_a_checkpoint(&mut self) {
@@ -224,12 +246,15 @@ impl<'a> World<'a> {
     }
 
     fn take_round(&mut self) {
-        for place in 0..3 {
-            if self.nodes[place].take_round().is_some_and(|cut| cut == self.record.progress.uploading) {
-                self.on_uploaded();
-            }
-        }
+        (0..3).for_each(|place| self.take_round_on(place));
         std::thread::sleep(Duration::from_micros(200));
+    }
+
+    fn take_round_on(&mut self, place: usize) {
+        let is_stored = self.nodes[place].take_round().is_some_and(|cut| cut == self.record.progress.uploading);
+        if is_stored && self.uploading.as_ref().is_some_and(|(_, uploader)| *uploader == place) {
+            self.on_uploaded();
+        }
     }
 
     /// Work in the background either hardly moves, or most likely gets as far as its gates allow.
@@ -337,6 +362,8 @@ impl<'a> World<'a> {
             return;
         }
         self.cut();
+        self.is_inherited = false;
+        self.rival.take().into_iter().for_each(|rival| self.nodes[rival].driver.cancel_upload(TASK));
         let (cut, primary) = (self.snapshot(Chore::Checkpoint), self.role_on(self.primary));
         self.tell(format!("checkpoint {cut} begins"));
         (self.record.progress.uploading, self.uploading) = (cut, Some((self.now.clone(), self.primary)));
@@ -351,6 +378,7 @@ impl<'a> World<'a> {
                 true => self.nodes[place].driver.mark_checkpoint(role, cut),
                 false => self.nodes[place].driver.follow_files(role, from, cut),
             }
+            self.nodes[place].driver.keep_reserve(role);
         }
     }
 
@@ -365,6 +393,7 @@ impl<'a> World<'a> {
         let (before, cut) = (progress.checkpoint, std::mem::take(&mut progress.uploading));
         (progress.checkpoint, self.complete) = (cut, self.uploading.take().expect("it was being uploaded").0);
         self.tell(format!("checkpoint {cut} is complete"));
+        self.nodes.iter_mut().for_each(|node| node.driver.drop_reserve(TASK));
         self.announce();
         for (place, seat) in self.standbys().into_iter().filter(|(_, seat)| seat.is_thin) {
             self.nodes[place].driver.follow_checkpoint(seat.role, cut);
@@ -388,6 +417,9 @@ impl<'a> World<'a> {
     /// Its worker may lose its disk too. Otherwise it has local copies to return with.
     fn end_role(&mut self, place: usize) {
         let Some(Seat { role, .. }) = self.seats[place].take() else { return };
+        if self.is_inherited {
+            self.cancel_upload_of(place);
+        }
         let (keeps_disk, node) = (self.random.bool(), &mut self.nodes[place]);
         node.driver.retire(role);
         node.line.send_modify(|line| line.severed += 1);
@@ -406,9 +438,19 @@ impl<'a> World<'a> {
     }
 
     fn take_over(&mut self, place: usize) {
-        self.end_role(self.primary);
+        let (former, cut, owed) = (self.primary, self.record.progress.uploading, self.uploading.clone());
+        self.end_role(former);
         self.now = self.at_cut.clone();
-        self.promote(place);
+        let has_reserve = self.nodes[place].driver.uploads.reserves.contains_key(&TASK);
+        let Some((rows, _)) = owed.filter(|(_, uploader)| *uploader == former && has_reserve) else {
+            return self.promote(place);
+        };
+        self.tell(format!("worker {place} inherits checkpoint {cut}"));
+        self.rival = self.rival.or(self.uploading.is_some().then_some(former));
+        (self.record.progress.uploading, self.uploading, self.is_inherited) = (cut, Some((rows, place)), true);
+        let (heir, base) = (self.appoint(place), self.record.progress.checkpoint);
+        self.nodes[place].driver.upload_reserve(heir, cut, base, "meta".into());
+        self.await_start(place);
     }
 
     fn trade(&mut self, place: usize) {
@@ -421,6 +463,11 @@ impl<'a> World<'a> {
     }
 
     fn promote(&mut self, place: usize) {
+        self.appoint(place);
+        self.await_start(place);
+    }
+
+    fn appoint(&mut self, place: usize) -> Role {
         self.tell(format!("worker {place} is promoted"));
         if self.seats[place].is_some_and(|seat| seat.is_thin) {
             self.change_thinness(place);
@@ -433,6 +480,10 @@ impl<'a> World<'a> {
         for (other, seat) in self.standbys() {
             if self.has_joined(other) { self.nodes[other].driver.forget(seat.role) } else { self.end_role(other) }
         }
+        primary
+    }
+
+    fn await_start(&mut self, place: usize) {
         self.wait("the new primary can start", |world| world.replica(place).is_some_and(Replica::can_start));
         if self.random.bool() {
             // Its downloads end before it has written anything.
@@ -469,7 +520,7 @@ impl<'a> World<'a> {
     fn lose_an_object(&mut self) {
         let is_whole =
             |node: &Node| node.driver.counts_on().is_none() && node.driver.replicas.values().all(Replica::is_readable);
-        if self.uploading.is_some() || !self.nodes.iter().all(is_whole) {
+        if self.uploading.is_some() || self.rival.is_some() || !self.nodes.iter().all(is_whole) {
             return;
         }
         let runtime = self.nodes[0].process().stores.clone();

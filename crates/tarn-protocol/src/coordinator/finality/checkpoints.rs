@@ -1,18 +1,21 @@
 //! Rule 6: a checkpoint is complete once every part is uploaded, and the leader has found it in its own store.
 //!
 //! From when its cut is complete it is in the record, and so outlives epochs and leaders. A primary that is replaced
-//! meanwhile still uploads its part. Only if it cannot is the checkpoint given up, and then the next opens at once.
+//! meanwhile still uploads its part, and its heir does if that one has failed. The checkpoint is given up only if neither can,
+//! because the heir joined after the cut. The next then opens at once.
 //!
 //! A leader cannot tell whether the store is away for itself alone. So a spare looks too if a checkpoint stays uncounted, and
 //! bids some time after the store has answered it. So the leader stays while the store is away for all.
 
 use crate::coordinator::{Action, Coordinator, LAPSE_SILENCES};
-use crate::{Assignment, Placement, Progress, Record, Safeguard, Tick, Time, WorkerId};
+use crate::{Assignment, Placement, Progress, Record, Tick, Time, WorkerId};
 
 /// In silences: how long a former primary may be silent. A pause is usually over by then.
 const SILENT_UPLOADER: u32 = 10;
 /// In checkpoint intervals: how long it may take. It may have been replaced because it cannot reach the stores.
 const SLOW_UPLOADER: u32 = 2;
+/// In silences: how long an heir gets to find a part that a former primary has only just stored.
+const LAST_LOOK: u32 = 4;
 /// In silences: how long a spare waits after the last upload before it looks for a checkpoint itself, and after its answer
 /// before it bids. A store that has been away may answer the leader some seconds later. The same times hold in a rollback.
 pub(crate) const SPARE_LOOKS_AFTER: u32 = 10;
@@ -23,6 +26,8 @@ pub(crate) const SPARE_BIDS_AFTER: u32 = 20;
 pub(crate) struct Inspection {
     /// When, as a spare, it first heard that every part was uploaded.
     uploaded_at: Option<Time>,
+    /// Since when an heir has been missing a part that nobody is uploading.
+    forsaken_at: Option<Time>,
     is_asked: bool,
     /// Whether the store has all of it, and when that became known.
     answer: Option<(bool, Time)>,
@@ -59,14 +64,22 @@ impl Coordinator {
         self.inspection.answer
     }
 
-    /// The workers that have yet to upload a part for a task that they no longer run.
-    fn owing_former_uploaders(&self) -> Vec<WorkerId> {
-        let checkpoint = self.record.progress.uploading;
-        let report = |worker| self.contacts.get(worker).and_then(|contact| contact.report.as_ref());
-        let owes = |worker: &WorkerId| report(*worker).is_none_or(|report| report.standing.uploaded < checkpoint);
-        let former = self.record.assignment.former_uploaders.iter().filter(|(cut, _)| *cut == checkpoint);
-        let former = former.map(|(_, worker)| *worker).filter(|_| self.config.keeps(Safeguard::FormerParts));
-        former.filter(owes).collect()
+    /// Whether an heir is missing a part, and no former primary can be expected to store it.
+    fn is_part_forsaken(&self, now: Time) -> bool {
+        let (Record { assignment, progress, .. }, heartbeats) = (&self.record, &self.health.heartbeats);
+        let is_overdue = now >= self.ticker.checkpoint_opened_at + self.config.checkpoint_interval * SLOW_UPLOADER;
+        let is_at_it = |&(cut, worker): &(Tick, WorkerId)| {
+            let report = self.contacts.get(worker).and_then(|contact| contact.report.as_ref());
+            let is_gone = heartbeats.was_reset(worker)
+                || heartbeats.has_been_silent(now, worker, self.config.silence * SILENT_UPLOADER);
+            // A member that has failed is about to be evicted, and then its heirs upload their reserves.
+            cut == progress.uploading
+                && report.is_none_or(|report| report.is_uploading)
+                && (!is_gone || assignment.member(worker).is_some())
+        };
+        !assignment.former_uploaders.is_empty()
+            && (is_overdue || !assignment.former_uploaders.iter().any(is_at_it))
+            && self.reports().any(|(_, report)| report.misses_part)
     }
 
     /// Whether this spare has long been able to settle the checkpoint that the leader has not.
@@ -90,7 +103,6 @@ impl Coordinator {
         progress.uploading != Tick::ZERO
             && !progress.has_ended()
             && assignment.tasks.iter().all(is_done)
-            && self.owing_former_uploaders().is_empty()
             && self.hears_every_member(now)
     }
 
@@ -100,20 +112,16 @@ impl Coordinator {
         if checkpoint == Tick::ZERO {
             return;
         }
-        let owing = self.owing_former_uploaders();
-        let is_overdue = now >= self.ticker.checkpoint_opened_at + self.config.checkpoint_interval * SLOW_UPLOADER;
-        let is_gone = |worker: &WorkerId| {
-            let heartbeats = &self.health.heartbeats;
-            heartbeats.was_reset(*worker)
-                || heartbeats.has_been_silent(now, *worker, self.config.silence * SILENT_UPLOADER)
-        };
-        if owing.is_empty() && self.ticker.uploaded() >= checkpoint {
+        let is_forsaken = self.is_part_forsaken(now);
+        let forsaken_at = &mut self.inspection.forsaken_at;
+        *forsaken_at = forsaken_at.or(Some(now)).filter(|_| is_forsaken);
+        if self.ticker.uploaded() >= checkpoint {
             let Some((is_whole, _)) = self.inspect() else { return };
             if is_whole {
                 progress.complete_checkpoint();
             }
             progress.uploading = Tick::ZERO;
-        } else if owing.iter().any(|worker| is_overdue || is_gone(worker)) {
+        } else if forsaken_at.is_some_and(|at| now >= at + self.config.silence * LAST_LOOK) {
             progress.uploading = Tick::ZERO;
         }
     }
@@ -122,7 +130,7 @@ impl Coordinator {
 /// Lists in `next` the workers that may owe a part of `checkpoint` for a task that they will no longer run.
 pub(crate) fn note_former_uploaders(old: &Record, next: &mut Assignment, checkpoint: Tick) {
     let replaced = old.assignment.tasks.iter().zip(&next.tasks).filter(|(was, is)| was.incarnation != is.incarnation);
-    let owing = replaced.map(|(was, _)| was).filter(|was| was.incarnation <= checkpoint.epoch);
+    let owing = replaced.map(|(was, _)| was).filter(|_| checkpoint != Tick::ZERO);
     next.former_uploaders.retain(|(cut, _)| *cut == checkpoint);
     next.former_uploaders.extend(owing.map(|was| (checkpoint, was.primary)));
     next.former_uploaders.sort_unstable();

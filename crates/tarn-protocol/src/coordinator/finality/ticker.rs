@@ -141,9 +141,12 @@ impl Ticker {
         self.runners.keys().all(|worker| contacts.report(*worker, self.tick.epoch).is_some())
     }
 
-    /// Whether every runner has reported a tick above the frontier. It goes on from the one that it last found
-    /// behind, so however many reports come, each runner is looked at about once for each move of the frontier.
+    /// Whether the frontier is free to move, and every runner has reported a tick above it. It goes on from the one that it
+    /// last found behind, so however many reports come, each runner is looked at about once for each move of the frontier.
     pub fn could_move_frontier(&mut self, contacts: &Contacts) -> bool {
+        if self.is_held {
+            return false;
+        }
         let report = |worker| contacts.report(worker, self.tick.epoch);
         let is_ahead =
             |standing: &ProgressReport| standing.tick > self.frontier && standing.tick.epoch == self.tick.epoch;
@@ -247,7 +250,7 @@ impl Ticker {
         }
     }
 
-    /// The latest checkpoint of which no worker that now runs a primary has a part left to upload.
+    /// The latest checkpoint of which every task's primary has seen its part stored.
     pub fn uploaded(&self) -> Tick {
         self.standing.uploaded
     }

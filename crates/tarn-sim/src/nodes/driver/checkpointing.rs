@@ -2,11 +2,11 @@
 
 use super::{Replica, SimDriver, Upload};
 use crate::job::Rows;
-use crate::world::{Call, Cargo, Due, Node, Packet};
+use crate::world::{Call, Cargo, Due, Node, Packet, Reply};
 use bytes::Bytes;
 use std::time::Duration;
 use tarn_protocol::background::Chore;
-use tarn_protocol::worker::Checkpointing;
+use tarn_protocol::worker::{Checkpointing, Event};
 use tarn_protocol::{Role, TaskId, Tick};
 
 impl SimDriver<'_> {
@@ -63,5 +63,30 @@ impl Checkpointing for SimDriver<'_> {
 
     fn cancel_upload(&mut self, task: TaskId) {
         self.uploads.remove(&task).expect("only an upload that has begun is cancelled");
+    }
+
+    fn keep_reserve(&mut self, standby: Role) {
+        let replica = self.replica(standby);
+        replica.reserve = replica.rows.clone();
+    }
+
+    fn drop_reserve(&mut self, task: TaskId) {
+        self.replicas.iter_mut().filter(|(role, _)| role.task == task).for_each(|(_, replica)| replica.reserve = None);
+    }
+
+    fn upload_reserve(&mut self, heir: Role, checkpoint: Tick, base: Tick, part: Bytes) {
+        let (mut files, reserve) = (self.replica(heir).files.clone(), self.replica(heir).reserve.take());
+        let Some(rows) = reserve else {
+            self.uploads.insert(heir.task, Upload { checkpoint, contents: None, base });
+            return self.later(self.me, Cargo::Reply(Reply::Event(Event::ReserveLost(heir, checkpoint))));
+        };
+        files.write(self.world.now, (heir, checkpoint), &rows);
+        self.uploads.insert(heir.task, Upload { checkpoint, contents: Some((heir, files, part)), base });
+        self.name_base(heir.task, base);
+    }
+
+    fn await_part(&mut self, heir: Role, checkpoint: Tick) {
+        self.uploads.insert(heir.task, Upload { checkpoint, contents: None, base: Tick::ZERO });
+        self.world.call(self.me, Call::FindPart(heir, checkpoint));
     }
 }

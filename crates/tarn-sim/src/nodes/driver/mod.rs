@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     pub snapshots: BTreeMap<Tick, Files>,
     /// The checkpoint whose files a standby is fetching, and the rows that it had at that cut.
     following: Option<(Tick, Rows)>,
+    /// Its rows at the cut of the checkpoint that is being uploaded, if it was a standby then.
+    reserve: Option<Rows>,
     /// Until it has all its files, if it is or was a thin standby.
     thin: Option<thin::Thin>,
     /// The checkpoint that a new standby may read, until it has its files.
@@ -130,6 +132,12 @@ impl SimDriver<'_> {
                 }
                 Ok(None)
             }
+            Cargo::AwaitPart(heir, checkpoint) => {
+                if self.uploads.get(&heir.task).is_some_and(|upload| upload.checkpoint == checkpoint) {
+                    self.world.call(self.me, Call::FindPart(heir, checkpoint));
+                }
+                Ok(None)
+            }
             Cargo::Unarchive { primary, channel, first, limit_bytes } => {
                 let archive = self.replicas.get(&primary).map(|replica| &replica.archive);
                 let (mut frames, mut size_bytes) = (Vec::new(), 0);
@@ -164,6 +172,11 @@ impl SimDriver<'_> {
             Reply::Event(Event::Uploaded(primary, checkpoint)) => {
                 let is_wanted = self.uploads.get(&primary.task)?.checkpoint == checkpoint;
                 is_wanted.then_some(Event::Uploaded(primary, checkpoint))
+            }
+            Reply::Event(Event::PartMissing(heir, checkpoint)) => {
+                let again = Packet { from: self.me, to: self.me, cargo: Cargo::AwaitPart(heir, checkpoint) };
+                self.world.schedule(self.world.setup.config.silence, Due::Arrival(again));
+                Some(Event::PartMissing(heir, checkpoint))
             }
             Reply::Event(event) => Some(event),
             Reply::Opened { sink, writer, count, frontier } => {

@@ -20,8 +20,8 @@ impl Replication for SimDriver<'_> {
 
     fn demote(&mut self, primary: Role, standby: Role) {
         let rows = Some(self.stages(primary).rows.clone());
-        let Replica { files, thin, .. } = self.replicas.remove(&primary).expect("it has its stages");
-        self.begin(standby, Replica { rows, files, thin, ..Replica::default() });
+        let Replica { files, thin, reserve, .. } = self.replicas.remove(&primary).expect("it has its stages");
+        self.begin(standby, Replica { rows, files, thin, reserve, ..Replica::default() });
     }
 
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, Halt> {
