@@ -313,7 +313,6 @@ job.source("in", int).key_by(lambda n: n).process(keep).sink("out")
 """
 
 
-@known_issue("state-502")
 def test_a_rescale_of_large_rows_stays_within_memory(tmp_path: Path) -> None:
     with Job(tmp_path, LARGE, "--partitions=4", tasks=2) as job:
         for first in range(0, 2000, 20):
@@ -321,7 +320,7 @@ def test_a_rescale_of_large_rows_stays_within_memory(tmp_path: Path) -> None:
             until(lambda: job.count("out") == first + 20)  # noqa: B023
         job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism=3")
         peak_mib = int(job.about_worker("status").split("VmHWM:")[1].split()[0]) >> 10
-        expect("over" if peak_mib > 2 * PROMISED_MIB else "within", "within", symptom="over")
+        assert peak_mib <= PROMISED_MIB
 
 
 @known_issue("services-502")

@@ -62,6 +62,8 @@ struct Process {
     models: operations::models::Models,
     /// The last checkpoint for which it has both trimmed the ledger and removed the older checkpoints.
     tidied: watch::Sender<Tick>,
+    /// The generation whose sources' origins it has seen to be in the control store.
+    origins_noted_in: tarn_threads::Mutex<Option<tarn_protocol::Epoch>>,
     sink_fenced: Notify,
     failing_swaps: store_io::FailingSwaps,
     queries: operations::query::Shared,
@@ -70,6 +72,7 @@ struct Process {
 }
 
 /// Something that has happened in another task.
+#[allow(clippy::large_enum_variant, reason = "nearly every note is a worker's report")]
 enum Note {
     Joined(Line),
     /// From the worker's connection with this number.
@@ -214,6 +217,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         notices,
         led,
         input_ends,
+        origins_noted_in: Default::default(),
         successors,
         sink_fenced,
     });

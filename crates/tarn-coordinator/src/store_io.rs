@@ -13,6 +13,7 @@ use tarn_runtime::admission::Store;
 use tarn_runtime::backup::Backups;
 use tarn_runtime::continuity::reload::Reload;
 use tarn_runtime::continuity::{deletions, former_sinks, input_check};
+use tarn_runtime::continuity::origins;
 use tarn_runtime::job::{Instance, Job};
 use tarn_runtime::refusal::exit_refused;
 use tarn_runtime::stored_record;
@@ -153,7 +154,14 @@ pub(crate) async fn inspect(process: Arc<Process>, instance: Instance, checkpoin
     if warning.is_some() {
         // The next opens at once, and may fare no better.
         tokio::time::sleep(job.settings.silence / 2).await;
-    } else if let Some(backups) = Backups::of(&instance) {
+    } else if *process.origins_noted_in.lock() != Some(instance.generation) {
+        let mut backoff = Backoff::new("note what the job's idempotency keys are made from");
+        while let Err(error) = origins::note(job, &instance, checkpoint).await {
+            backoff.wait(error).await;
+        }
+        *process.origins_noted_in.lock() = Some(instance.generation);
+    }
+    if let Some(backups) = Backups::of(&instance).filter(|_| warning.is_none()) {
         let (record, mut backoff) = (record.with_complete_checkpoint(), Backoff::new("back up the job's record"));
         while let Err(error) = backups.write(job, &record).await {
             backoff.wait(error).await;

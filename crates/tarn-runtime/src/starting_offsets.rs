@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_connectors::{ControlStore, Error, Input, InputPosition, Landmark, Result, StartingOffsets, Stored};
 use tarn_plan::program::PlannedVertex;
+use tarn_plan::savepoint::FixedStart;
 use tarn_plan::task_meta::{Began, TaskMeta};
 use tarn_protocol::{Epoch, VertexId};
 
@@ -62,6 +63,11 @@ impl Starts {
     }
 }
 
+/// No task reads this record, since an import gives them their positions.
+fn imported(job: &Job, instance: &Instance, stage: &str, origin: u32) -> Box<dyn ControlStore> {
+    job.control.subrecord(&format!("imported-{}", name_of_starts(instance.id, Epoch(origin), stage)))
+}
+
 /// One source's starting offsets.
 pub struct Starting {
     stage: String,
@@ -105,7 +111,7 @@ impl Starting {
     }
 
     /// Where the source called `stage` first began to read under this `origin`, as [`fix`](Starting::fix) gives that.
-    /// It is not known if an import chose the origin, or another control store has the record.
+    /// It is not known if another control store has the record, or an import of stored format 28 or earlier chose the origin.
     pub async fn first_offsets(
         job: &Job,
         instance: &Instance,
@@ -117,7 +123,15 @@ impl Starting {
                 return Ok(Some(starts.into_iter().map(|start| Some(start?.offset)).collect()));
             }
         }
-        Ok(None)
+        let stored = imported(job, instance, stage, origin).read().await?;
+        let starting = Starting::of_stage(job, instance, stage.to_owned(), Began::default());
+        Ok(starting.decode(&stored)?.map(|record| record.offsets))
+    }
+
+    /// Records where an import has the source called `stage` begin, unless that has begun before under the same origin.
+    pub async fn note_import(job: &Job, instance: &Instance, stage: &str, start: &FixedStart) -> Result<()> {
+        let record = Record { setting: String::new(), offsets: start.offsets.clone(), landmarks: Vec::new() };
+        imported(job, instance, stage, start.origin).swap(0, None, record.encode()).await.map(drop)
     }
 
     /// Where `setting` is now for the source called `stage`, by partition, as a [`FixedStart`] has it.

@@ -71,7 +71,7 @@ pub use slack::{Precedence, Slack, Turn, pace};
 pub use slots::retain_slots;
 pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Promise, Snapshot, SnapshotId};
 pub use spool::Spool;
-pub use state::{Mark, Peek, SMALL_BYTES_MAX, Spot, State, Stats, same_words};
+pub use state::{ABSORBED_BYTES_MAX, Mark, Peek, SMALL_BYTES_MAX, Spot, State, Stats, same_words};
 pub use store::{Purge, with_keep_alive};
 pub use tarn_protocol::background::Chore;
 pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, RemoteRange, Reply, Segment, Share, Shelf, Sieve, View};

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub const BROADCAST: &str = "broadcast state";
 /// Those for a stage that joins a table as it was. Unlike other tables, its topic cannot give all that back.
 pub const VERSIONS: &str = "the versions of a table, and records to join with them";
+/// Those for a `reorder`.
+pub const WAITING_THEIR_TURN: &str = "records that wait their turn";
 /// How the plan's words for a part of a default begin.
 pub const DEFAULT_OF: &str = "the default of ";
 /// As a length of history in the plan that an import makes up: the files are to have all of it.

@@ -32,9 +32,11 @@ pub(super) fn is_needed_again(job: &Job, record: &Record) -> bool {
 
 /// Whether the other version in `record` has replaced this logic, and no `--downgrade` asks for it back.
 fn is_replaced(job: &Job, record: &Record) -> bool {
-    let logic = job.build().version().logic;
+    let (logic, versions) = (job.build().version().logic, &record.assignment.versions);
+    // On etcd each launcher conflicts with the one before, even if that ran this very version.
     conflict(job, record).is_some()
-        && record.assignment.versions.iter().any(|it| it.logic == logic)
+        && versions.last() != Some(&job.build().version())
+        && versions.iter().any(|it| it.logic == logic)
         && !job.settings.start.downgrade
         && !is_needed_again(job, record)
 }

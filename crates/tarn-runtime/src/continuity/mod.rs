@@ -6,4 +6,5 @@ pub mod ends;
 pub mod former_sinks;
 pub mod input_check;
 pub mod loads;
+pub mod origins;
 pub mod reload;

@@ -104,6 +104,16 @@ impl StoredPart {
         })
     }
 
+    /// Writes all its objects again, from a disk that has its `snapshot` whole.
+    pub async fn mend(&self, snapshot: &Snapshot) -> Result<()> {
+        for file in snapshot.view().segments() {
+            if let Some((_, Contents::Object(object))) = self.file(&file.info().name.to_string()) {
+                self.store.holder_of(object).send(file, object, &super::Scrub::default()).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether it has an object for this file.
     pub fn stores(&self, file: &Segment) -> bool {
         self.has_object_of(file.info().name)

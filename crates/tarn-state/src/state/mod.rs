@@ -17,6 +17,7 @@ mod step;
 mod upkeep;
 
 pub use peek::Peek;
+pub use scan::ABSORBED_BYTES_MAX;
 pub use small::{SMALL_BYTES_MAX, Spot, same_words};
 pub use standby::Mark;
 

@@ -8,6 +8,8 @@ use tarn_segments::Scan;
 
 /// The state gets to flush and evict after this many values.
 const CLEARED_PER_STEP: usize = 1024;
+/// Whoever gives a state many rows has it [absorb](State::absorb) them after this much, however few they are.
+pub const ABSORBED_BYTES_MAX: usize = 1 << 20;
 
 impl State {
     /// Shows `visit` the key, the slot and the value of everything that it holds, once each and in no set order. It
@@ -52,10 +54,14 @@ impl State {
         self.clear_all(&mut unwanted)?;
         let Some(mut scan) = stored else { return Ok(()) };
         // A row that is stale in the store only has a slot cleared that is clear already.
+        let mut size_bytes = 0;
         while let Some((key, body)) = scan.next_row()? {
+            let before = unwanted.len();
             add_unwanted(&mut unwanted, key, body);
-            if unwanted.len() >= CLEARED_PER_STEP {
+            size_bytes += if unwanted.len() > before { body.len() } else { 0 };
+            if unwanted.len() >= CLEARED_PER_STEP || size_bytes >= ABSORBED_BYTES_MAX {
                 self.clear_all(&mut unwanted)?;
+                size_bytes = 0;
             }
         }
         self.clear_all(&mut unwanted)

@@ -5,6 +5,7 @@ mod bucket;
 mod cache;
 mod checkpoints;
 mod claims;
+mod contests;
 mod copies;
 mod corruption;
 mod links;

@@ -47,8 +47,8 @@ enum Event {
     Cut,
     Snapshot,
     CheckOldestSnapshot,
-    /// A cut, at which the primary starts a snapshot and the standby sets a mark.
-    Checkpoint,
+    /// A cut, at which the primary starts a snapshot and the standby sets a mark. It may keep a reserve, which is checked if it comes to lead.
+    Checkpoint { has_reserve: bool },
     /// The files of one of the checkpoints so far reach the state that set its mark, whatever role that has by now.
     Follow(usize),
     /// Both look at some rows, which takes none into memory.
@@ -89,7 +89,7 @@ fn events() -> impl Strategy<Value = Event> {
     prop_oneof![
         30 => step().prop_map(Event::Step),
         10 => vec((key.clone(), Just(0), pokes()), 0..200).prop_map(Event::Step),
-        6 => Just(Event::Checkpoint),
+        6 => any::<bool>().prop_map(|has_reserve| Event::Checkpoint { has_reserve }),
         6 => (0..3usize).prop_map(Event::Follow),
         3 => vec(key.clone(), 0..50).prop_map(Event::Peek),
         3 => any::<[bool; 2]>().prop_map(Event::Squeeze),
@@ -186,6 +186,7 @@ struct World {
     snapshots: Vec<(PendingSnapshot, Model)>,
     /// Each with whether the state that set the mark is the primary now.
     checkpoints: VecDeque<(PendingSnapshot, Mark, bool)>,
+    reserve: Option<(PendingSnapshot, Model)>,
 }
 
 impl World {
@@ -200,6 +201,7 @@ impl World {
             early_chunks: Vec::new(),
             snapshots: Vec::new(),
             checkpoints: VecDeque::new(),
+            reserve: None,
         }
     }
 
@@ -219,9 +221,14 @@ impl World {
             Event::Snapshot => self.snapshots.push((self.primary.snapshot(), self.now.clone())),
             Event::CheckOldestSnapshot => self.check_snapshots(1),
             Event::Promote => self.promote(),
-            Event::Checkpoint => {
+            Event::Checkpoint { has_reserve } => {
                 self.cut();
-                self.checkpoints.push_front((self.primary.snapshot(), self.standby.mark(), false));
+                let (mark, (promise, reserve)) = (self.standby.mark(), PendingSnapshot::new());
+                self.checkpoints.push_front((self.primary.snapshot(), mark, false));
+                self.reserve = has_reserve.then(|| {
+                    self.standby.reserve(mark, promise);
+                    (reserve, self.now.clone())
+                });
             }
             Event::Follow(age) => self.follow(*age),
             Event::Peek(keys) => self.peek(keys),
@@ -260,6 +267,7 @@ impl World {
     }
 
     fn retain(&mut self, divisor: u16) {
+        self.reserve = None;
         self.cut();
         self.check_snapshots(usize::MAX);
         self.checkpoints.clear();
@@ -319,6 +327,7 @@ impl World {
         self.workers.swap(0, 1);
         std::mem::swap(&mut self.primary, &mut self.standby);
         assert!(self.primary.cut(true).is_empty(), "what a standby applied is not its own change");
+        self.snapshots.extend(self.reserve.take());
         let pending = self.primary.snapshot();
         self.standby = self.workers[1].seed(&finish(&mut self.primary, pending).unwrap());
     }
@@ -328,9 +337,14 @@ impl World {
         self.checkpoints.iter_mut().for_each(|(_, _, is_primary)| *is_primary ^= true);
         self.workers.swap(0, 1);
         std::mem::swap(&mut self.primary, &mut self.standby);
+        if let Some(reserve) = self.reserve.take() {
+            step(&mut self.primary, &mut self.now, &[(0, 0, Edit::Read)]);
+            self.snapshots.push(reserve);
+        }
     }
 
     fn restore(&mut self, open: fn(&Worker, &Snapshot) -> State) {
+        self.reserve = None;
         self.cut();
         self.check_snapshots(usize::MAX);
         self.checkpoints.clear();
@@ -351,6 +365,7 @@ proptest! {
         let mut world = World::new(budgets);
         events.iter().for_each(|event| world.happen(event));
         world.cut();
+        world.reserve.is_some().then(|| world.trade());
         world.check_snapshots(usize::MAX);
         check(&mut world.primary, &world.now);
         check(&mut world.standby, &world.now);

@@ -22,7 +22,7 @@ impl WorkerDriver {
         let restore = crate::restore::loading::restore(
             self.process.clone(),
             self.instance(),
-            (primary, keeper.restoring("")),
+            (primary, self.assignment.rollback, keeper.restoring("")),
             id,
             ledger,
             repairs.clone(),

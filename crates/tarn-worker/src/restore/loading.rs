@@ -7,7 +7,7 @@ use crate::ledger::pages::LedgerPages;
 use crate::ledger::scans::Share;
 use crate::restore::keeper::Holder;
 use crate::restore::lazy_copy::{is_awaited, is_worthwhile};
-use crate::restore::salvage;
+use crate::restore::salvage::{self, donors::Donors};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::OptionFuture;
@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Halt, Repairs, Role, Tick};
+use tarn_protocol::{Epoch, Halt, Repairs, Role, Tick};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
@@ -28,7 +28,7 @@ use tarn_state::{Snapshot, SnapshotId, State, StoredPart, Transfer};
 pub(crate) async fn restore(
     process: Arc<Process>,
     instance: Instance,
-    (primary, keeper): (Role, Holder),
+    (primary, rollback, keeper): (Role, Epoch, Holder),
     id: SnapshotId,
     ledger: Option<Share>,
     repairs: Option<Repairs>,
@@ -41,7 +41,10 @@ pub(crate) async fn restore(
     // Other code and a waiver may have to look at every row first.
     let keeper = (replays && former.is_none()).then_some(&keeper);
     let loaded = async {
-        let of_lost = || salvage::siblings::state_of_lost(&process, &instance, primary, id, &repairs);
+        let donors = Donors { process: &process, instance: &instance, rollback, id, repairs: &repairs };
+        let of_lost = || async {
+            salvage::siblings::state_of_lost(&process, &instance, primary, id, &repairs, donors.find().await?).await
+        };
         if id.tick == Tick::ZERO {
             return Ok((State::new(&process.pool, &process.local.folder), None));
         }
@@ -50,7 +53,11 @@ pub(crate) async fn restore(
             return Ok((state, Some(salvage::part_anew(&process, &instance, id, &repairs, stages).await?)));
         }
         let may_be_given_up = repairs.lost_states.contains(&id.task);
-        match open(&process, &instance, id, &transfer, may_be_given_up, keeper).await {
+        let opened = open(&process, &instance, id, &transfer, may_be_given_up, keeper).await;
+        if may_be_given_up {
+            donors.tell(opened.is_ok()).await?;
+        }
+        match opened {
             Err(_) if may_be_given_up => {
                 let part = read_part(&process, &instance, id).await?;
                 let (state, stages) = of_lost().await?;

@@ -1,5 +1,6 @@
 //! What a task goes on from when a waiver has given up its share of the checkpoint, or its place in the input.
 
+pub(super) mod donors;
 pub(super) mod siblings;
 
 use crate::Process;
@@ -7,9 +8,12 @@ use crate::restore::loading::read_part;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
+use tarn_connectors::retry::persist;
+use tarn_plan::program::Plan;
 use tarn_plan::savepoint::SavedTask;
 use tarn_plan::task_meta::{Began, TaskMeta};
 use tarn_protocol::{Epoch, Halt, Repairs, TaskId, emptied_part, meta_of_part, part_between};
+use tarn_runtime::continuity::origins;
 use tarn_runtime::job::Instance;
 use tarn_state::SnapshotId;
 
@@ -28,15 +32,21 @@ pub(crate) fn part_without_state(task: TaskId, part: &[u8], stages: Bytes) -> Re
 pub(crate) async fn meta_of_lost(
     process: &Process,
     instance: &Instance,
-    id: SnapshotId,
+    (former, id): (&Plan, SnapshotId),
     repairs: &Repairs,
     reason: Halt,
 ) -> Result<Bytes, Halt> {
     if repairs.lost_parts.contains(&id.task) {
-        return Ok(blank_meta(instance.generation, Bytes::new()));
+        return Ok(blank_meta(noted_origin(process, instance, former, id).await?, Bytes::new()));
     }
     repairs.lost_states.contains(&id.task).then_some(()).ok_or(reason)?;
     Ok(meta_of_part(&part_without_state(id.task, &read_part(process, instance, id).await?, Bytes::new())?)?)
+}
+
+/// That of a task which has lost its part of a checkpoint of `plan`. If it is not known, the task's calls get new keys.
+async fn noted_origin(process: &Process, instance: &Instance, plan: &Plan, id: SnapshotId) -> Result<Epoch, Halt> {
+    let find = || origins::find(&process.job, instance, plan, id.task, id.tick);
+    Ok(persist("reach the control store", find).await?.unwrap_or(instance.generation))
 }
 
 fn blank_meta(origin: Epoch, stages: Bytes) -> Bytes {
@@ -63,7 +73,7 @@ pub(crate) async fn part_anew(
     let mut siblings = topology.tasks_of(vertex).filter(|_| process.job.plan.vertices[vertex.0].source.is_some());
     let origin = match siblings.find(|task| !repairs.lost_parts.contains(task)) {
         Some(task) => Epoch(SavedTask::of_part(&read(task).await?.1).map_err(|it| it.to_string())?.input.generation),
-        None => instance.generation,
+        None => noted_origin(process, instance, &process.job.plan, id).await?,
     };
     Ok(part_between(topology, id.task, &parts, blank_meta(origin, stages))?)
 }

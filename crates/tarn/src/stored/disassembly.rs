@@ -184,13 +184,16 @@ impl Disassembly {
         let (_, key) = chain::owner_of(&name).expect("it is the name of a chain");
         let (mut cursor, mut position, mut watch) = (None, 0u64, Watch::default());
         loop {
+            let mut size_bytes = 0;
+            let is_full = |count, size_bytes| count == ROWS_PER_STEP || size_bytes >= tarn_state::ABSORBED_BYTES_MAX;
             let elements = in_stage(stage, || {
                 let mut chain = Chain::open(Rows::new(state, &mut watch), name.clone())?;
                 let (cursor, mut elements) = (cursor.get_or_insert_with(|| chain.cursor()), Vec::new());
-                while elements.len() < ROWS_PER_STEP
+                while !is_full(elements.len(), size_bytes)
                     && let Some((id, _)) = chain.advance(cursor)?
                 {
                     let (links, value) = chain.get(&id)?.expect("it has just been read");
+                    size_bytes += value.len();
                     elements.push((id, Some(links.expires_us).filter(|it| *it != NEVER), value.to_vec()));
                 }
                 Ok(elements)
@@ -204,7 +207,7 @@ impl Disassembly {
                 }
                 position += 1;
             }
-            if elements.len() < ROWS_PER_STEP {
+            if !is_full(elements.len(), size_bytes) {
                 return Ok(());
             }
         }

@@ -134,19 +134,21 @@ struct Filling<'a> {
     state: &'a mut State,
     rows: Vec<Row>,
     count: usize,
+    size_bytes: usize,
 }
 
 impl<'a> Filling<'a> {
     fn new(state: &'a mut State) -> Self {
-        Filling { state, rows: Vec::new(), count: 0 }
+        Filling { state, rows: Vec::new(), count: 0, size_bytes: 0 }
     }
 
     fn put(&mut self, (key, slot, value): RawRow<'_>) -> Result<(), Fault> {
         self.rows.clear();
         self.state.resolve(&[key], &mut self.rows)?;
         self.state.set(self.rows[0], slot, value);
-        self.count += 1;
-        if self.count.is_multiple_of(ROWS_PER_STEP) {
+        (self.count, self.size_bytes) = (self.count + 1, self.size_bytes + key.len() + value.len());
+        if self.count == ROWS_PER_STEP || self.size_bytes >= tarn_state::ABSORBED_BYTES_MAX {
+            (self.count, self.size_bytes) = (0, 0);
             self.state.absorb()?;
         }
         Ok(())

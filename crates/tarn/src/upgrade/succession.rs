@@ -25,7 +25,7 @@ pub(crate) const SESSIONS: &str = "sessions with a gap of";
 pub(crate) use tarn_plan::program::BROADCAST;
 
 /// What `reorder` keeps.
-pub(crate) const WAITING_THEIR_TURN: &str = "records that wait their turn";
+pub(crate) use tarn_plan::program::WAITING_THEIR_TURN;
 
 /// What a lookup has in a savepoint. At a stopping point it has nothing.
 pub(crate) const WAITING_FOR_ANSWERS: &str = "records that wait for answers";

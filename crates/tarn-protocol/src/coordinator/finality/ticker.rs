@@ -287,3 +287,26 @@ impl Ticker {
         self.marks.drain(..count).next_back().map(|(_, mark)| mark)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Report;
+    use crate::{Epoch, Member, Placement};
+
+    #[test]
+    fn no_report_has_all_workers_counted_while_the_frontier_is_held() {
+        let (worker, epoch) = (Member { id: WorkerId(7), ..Member::default() }, Epoch(1));
+        let tasks = vec![Placement { primary: worker.id, ..Placement::default() }];
+        let assignment = Assignment { epoch, tasks, ..Assignment::default() };
+        let standing = ProgressReport { tick: Tick::start_of(epoch), ..ProgressReport::default() };
+        let mut contacts = Contacts::default();
+        contacts.on_report(&worker, Report { epoch, standing, ..Report::default() }, &assignment);
+        for none_final_from in [Some(epoch), None] {
+            let progress = Progress { none_final_from, ..Progress::default() };
+            let (record, mut ticker) = (Record { version: 1, assignment: assignment.clone().into(), progress }, Ticker::default());
+            ticker.follow(Time::ZERO, &Record::default(), &record);
+            assert_eq!(ticker.could_move_frontier(&contacts), none_final_from.is_none());
+        }
+    }
+}

@@ -207,6 +207,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         epoch,
     } = draft;
     former.starts = starts::fix(job, &instance, record, (&afresh, &heirs), origin.as_ref(), Some(rows)).await?;
+    running::note_starts(job, &instance, record, &former.starts).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal::from)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
     if let Some(Origin { models: saved, .. }) = &origin {

@@ -1,7 +1,7 @@
 //! Whose outputs a job that starts from a savepoint would write, and what it takes to make them its own.
 
 use super::starts::Afresh;
-use super::{has_never_run, is_unused_import, read_record, sources};
+use super::{has_never_run, is_unused_import, read_record, repeats_unused_import, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
 use crate::continuity::input_check::{offsets_in, sort, sound_part};
@@ -13,6 +13,7 @@ use anyhow::{Result, bail, ensure};
 use std::collections::BTreeMap;
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Position, StartingOffsets};
+use tarn_plan::program::Plan;
 use tarn_plan::savepoint::{Origin, TableSink};
 use tarn_protocol::{Epoch, Record, Role, VertexId};
 use tokio::time::sleep;
@@ -44,7 +45,16 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
     }
     if record.progress.started {
         record_recovery::vet(job, record).await?;
-        return Ok(if is_unused_import(record) { Takeover::None } else { Takeover::GoingBack });
+        if let Some(kafka) = &instance.stores.kafka
+            && let Err(why) = persist("look for the job's claim", || kafka.find_claim()).await
+        {
+            bail!(
+                "{why}. Nothing has been changed. Give the job the --kafka that it had. To move it to these brokers, give it a \
+                 new control store too, with another --etcd or --dir"
+            );
+        }
+        let goes_back = !is_unused_import(record) || is_behind_unused_import(job, instance, record, origin).await?;
+        return Ok(if goes_back { Takeover::GoingBack } else { Takeover::None });
     }
     let Err(rival) = persist("look at the job's outputs", || instance.stores.output.vet_new()).await else {
         return Ok(Takeover::None);
@@ -71,6 +81,44 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
     );
     let counts_from = claims.iter().filter_map(history::claim_in).map(|claim| claim.counts_from).max();
     Ok(Takeover::Retiring(original.into(), counts_from.unwrap_or_default()))
+}
+
+/// Whether the job would read input again that the import which it has yet to use has read. Nobody has consented to that.
+async fn is_behind_unused_import(job: &Job, instance: &Instance, record: &Record, origin: Option<&Origin>) -> Result<bool> {
+    let Some(origin) = origin.filter(|_| !repeats_unused_import(job, record)) else { return Ok(false) };
+    let unused = plan_of(record.job_of_checkpoint())?;
+    for (vertex, planned) in unused.vertices.iter().enumerate() {
+        let Some(stream) = &planned.source else { continue };
+        let saved = origin.inputs.get(saved_name(&origin.plan, &planned.stages[0], stream));
+        let saved = |partition| saved.and_then(|it| it.partitions.get(partition)).map_or(0, |at| at.offset);
+        let own = offsets_read(instance, record, &unused, VertexId(vertex)).await?;
+        if own.iter().any(|(partition, offset)| saved(partition) < *offset) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// What `plan` calls the source that another calls `stage`. Its code may have renamed that.
+fn saved_name<'a>(plan: &'a Plan, stage: &'a str, stream: &str) -> &'a str {
+    source_in(plan, stage, stream).map_or(stage, |vertex| &plan.vertices[vertex].stages[0])
+}
+
+fn source_in(plan: &Plan, stage: &str, stream: &str) -> Option<usize> {
+    let by_name = plan.vertices.iter().position(|it| it.source.is_some() && it.stages[0] == stage);
+    by_name.or_else(|| plan.vertices.iter().position(|it| it.source.as_deref() == Some(stream)))
+}
+
+/// How far the last checkpoint, which `plan` has made, has read each partition of a source.
+async fn offsets_read(instance: &Instance, record: &Record, plan: &Plan, source: VertexId) -> Result<BTreeMap<u32, u64>> {
+    let mut offsets = BTreeMap::new();
+    for task in plan.topology().tasks_of(source) {
+        let read = || async { sound_part(instance, task, record.progress.checkpoint).await.map_err(sort) };
+        if let Some(part) = persist("read the last checkpoint", read).await.map_err(Refusal::from)? {
+            offsets.extend(offsets_in(&part)?);
+        }
+    }
+    Ok(offsets)
 }
 
 /// Names one of the job's outputs that no longer has all that was committed to it before the savepoint.
@@ -113,18 +161,8 @@ pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh
             continue;
         };
         // The savepoint's code may have renamed the source.
-        let Some(vertex) = (former.vertices.iter().position(|it| it.source.is_some() && it.stages[0] == *stage))
-            .or_else(|| former.vertices.iter().position(|it| it.source.as_ref() == Some(stream)))
-        else {
-            continue;
-        };
-        let mut own = BTreeMap::new();
-        for task in former.topology().tasks_of(VertexId(vertex)) {
-            let read = || async { sound_part(&instance, task, record.progress.checkpoint).await.map_err(sort) };
-            if let Some(part) = persist("read the last checkpoint", read).await.map_err(Refusal::from)? {
-                own.extend(offsets_in(&part)?);
-            }
-        }
+        let Some(vertex) = source_in(&former, stage, stream) else { continue };
+        let own = offsets_read(&instance, record, &former, VertexId(vertex)).await?;
         let own = |partition: &u32| own.get(partition).copied().unwrap_or(0);
         let (reader, offsets) = if saved.backfill.is_some() {
             // Files have no offsets, so it may have counted whatever the stream had then.

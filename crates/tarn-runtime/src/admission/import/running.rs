@@ -8,11 +8,14 @@ use crate::continuity::input_check::{sort, sound_part};
 use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;
 use crate::starting_offsets::Starting;
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
+use bytes::Bytes;
+use std::collections::BTreeMap;
 use tarn_connectors::StartingOffsets;
 use tarn_connectors::retry::persist;
 use tarn_plan::savepoint::{FixedStart, Origin, SavedTask};
-use tarn_protocol::{Record, VertexId};
+use tarn_plan::task_meta::{Began, TaskMeta};
+use tarn_protocol::{Record, VertexId, meta_of_part};
 
 /// The origin under which the job in `record` has read `stream` with the source called `stage`, unless that is another stream now.
 pub(super) async fn origin_of(instance: &Instance, record: &Record, stage: &str, stream: &str) -> Result<Option<u32>> {
@@ -24,6 +27,35 @@ pub(super) async fn origin_of(instance: &Instance, record: &Record, stage: &str,
     Ok((!extent.map_err(Refusal::from)?.is_replaced).then_some(origin))
 }
 
+/// Records where an import's sources begin, for a later one that takes the job back to before them.
+pub(super) async fn note_starts(
+    job: &Job,
+    instance: &Instance,
+    record: &Record,
+    starts: &BTreeMap<String, FixedStart>,
+) -> Result<()> {
+    for (stage, start) in starts {
+        let Some(stream) = &start.stream else { continue };
+        // Such a source first began elsewhere.
+        if origin_of(instance, record, stage, stream).await? != Some(start.origin) {
+            let note = || Starting::note_import(job, instance, stage, start);
+            persist("reach the control store", note).await.map_err(Refusal::from)?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether an import gave the source called `stage` its first offsets, so that the code's setting says nothing of them.
+async fn was_given_start(instance: &Instance, record: &Record, stage: &str, stream: &str) -> Result<bool> {
+    let plan = plan_of(record.job_of_checkpoint())?;
+    if is_import(&plan) && plan.starts.contains_key(stage) {
+        return Ok(true);
+    }
+    let Some(part) = first_sound_part(instance, record, stage, stream).await? else { return Ok(false) };
+    let meta: TaskMeta = postcard::from_bytes(&meta_of_part(&part).map_err(|why| anyhow!(why))?)?;
+    Ok(matches!(meta.began, Began::Given { .. }))
+}
+
 async fn origin_in_checkpoint(instance: &Instance, record: &Record, stage: &str, stream: &str) -> Result<Option<u32>> {
     let plan = plan_of(record.job_of_checkpoint())?;
     if is_import(&plan)
@@ -31,12 +63,19 @@ async fn origin_in_checkpoint(instance: &Instance, record: &Record, stage: &str,
     {
         return Ok((start.stream.as_deref() == Some(stream)).then_some(start.origin));
     }
+    let part = first_sound_part(instance, record, stage, stream).await?;
+    Ok(part.map(|part| SavedTask::of_part(&part)).transpose()?.map(|saved| saved.input.generation))
+}
+
+/// Of any task of that source in the last checkpoint.
+async fn first_sound_part(instance: &Instance, record: &Record, stage: &str, stream: &str) -> Result<Option<Bytes>> {
+    let plan = plan_of(record.job_of_checkpoint())?;
     let source = plan.vertices.iter().position(|it| it.source.as_deref() == Some(stream) && it.stages[0] == stage);
     let Some(source) = source else { return Ok(None) };
     for task in plan.topology().tasks_of(VertexId(source)) {
         let read = || async { sound_part(instance, task, record.progress.checkpoint).await.map_err(sort) };
         if let Some(part) = persist("read the last checkpoint", read).await.map_err(Refusal::from)? {
-            return Ok(Some(SavedTask::of_part(&part)?.input.generation));
+            return Ok(Some(part));
         }
     }
     Ok(None)
@@ -70,6 +109,9 @@ pub(super) async fn start_of(
         None => persist("find where an input starts", look_up).await.map_err(Refusal::from)?,
         Some(_) => match persist("find where an input began", look_back).await.map_err(Refusal::from)? {
             Some(offsets) => offsets,
+            None if was_given_start(instance, record, stage, stream).await? => {
+                return refuse("an import chose where that was, and Tarn has no record of it".into());
+            }
             None if matches!(setting, StartingOffsets::Earliest | StartingOffsets::Timestamp(_)) => {
                 persist("find where an input starts", look_up).await.map_err(Refusal::from)?
             }

@@ -11,9 +11,11 @@
 
 use super::lease::Lease;
 use super::{Draft, is_finished, read_record, sources, write_once};
+use crate::continuity::input_check::sort;
 use crate::job::Job;
 use crate::refusal::Refusal;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tarn_connectors::ControlStore;
 use tarn_connectors::retry::persist;
@@ -134,7 +136,23 @@ async fn check_still_awaited(job: &Job, record: &Record, number: u32) -> Result<
 /// Waits until every share has been written. Gives their stopping point, and the rows in it.
 pub(super) async fn await_all(job: &Job, record: &Record, draft: &Draft, count: u32) -> Result<(Tick, Rows)> {
     let attempt = Attempt::join(job, record, draft, count).await?;
-    accept(&attempt.receipts, job.settings.silence).await.map(|rows| (attempt.tick, rows))
+    let rows = accept(&attempt.receipts, job.settings.silence).await?;
+    // A receipt does not say which store its share was written to.
+    let tasks = draft.former.plan.topology().task_count() as u32;
+    let look = || async { draft.instance.checkpoints.flaws(attempt.tick, tasks).await.map_err(|it| sort(it.into())) };
+    let flaws = persist("look for the imported state", look).await.map_err(Refusal::from)?;
+    let Some(flaw) = flaws.first() else { return Ok((attempt.tick, rows)) };
+    let owner_of = |task| ImportShare { number: 0, count }.owner_of(task, &job.topology);
+    let shares = BTreeSet::from_iter(flaws.iter().map(|flaw| owner_of(flaw.task)));
+    for share in &shares {
+        attempt.receipts[*share as usize].withdraw().await?;
+    }
+    bail!(
+        "the job's checkpoint store lacks state that was imported: {}. Nothing has been changed. See that --checkpoints is the \
+         same store on every machine, and import these shares again: {}",
+        flaw.error,
+        Vec::from_iter(shares.iter().map(u32::to_string)).join(", ")
+    )
 }
 
 /// Waits until all the receipts are there at once, and checks them. Gives the rows that their shares have imported.

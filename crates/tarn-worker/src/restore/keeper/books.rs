@@ -50,10 +50,11 @@ impl Books {
     }
 
     /// Takes on those of the `missing` files that `part` stores, and has it take over any that earlier parts have too. False if
-    /// the leader may have pruned it.
+    /// the leader may have pruned it, or if it has replaced another worker's part of that checkpoint, from which files are to come.
     pub fn hold(&mut self, reads: &StoredFiles, part: &Arc<StoredPart>, missing: &[Arc<Segment>]) -> bool {
         let checkpoint = part.origin().1;
-        if checkpoint < self.counts_on().unwrap_or(self.complete) {
+        let is_rival = |(held, files): &Batch| held.origin().1 == checkpoint && !files.iter().all(|it| part.stores(it));
+        if checkpoint < self.counts_on().unwrap_or(self.complete) || self.lacking().iter().any(is_rival) {
             return false;
         }
         self.note_complete(checkpoint);

@@ -24,25 +24,30 @@ pub(crate) fn broadcast_stages(plan: &Plan) -> BTreeSet<String> {
     plan.state.iter().filter(|(_, kept)| *kept == BROADCAST).map(|(stage, _)| stage.clone()).collect()
 }
 
-/// A sound task that has the broadcast state of the `lost` one, if that had any.
-pub(crate) fn sound_sibling(plan: &Plan, lost: TaskId, repairs: &Repairs) -> Option<TaskId> {
-    let (topology, stages) = (plan.topology(), broadcast_stages(plan));
-    let vertex = topology.locate(lost).0;
-    let is_sound = |task: &TaskId| !repairs.lost_states.contains(task) && !repairs.lost_parts.contains(task);
-    let sibling = topology.tasks_of(vertex).find(is_sound);
-    sibling.filter(|_| plan.vertices[vertex.0].stages.iter().any(|it| stages.contains(it)))
+pub(super) fn has_broadcast_state(plan: &Plan, task: TaskId) -> bool {
+    let stages = broadcast_stages(plan);
+    plan.vertices[plan.topology().locate(task).0.0].stages.iter().any(|it| stages.contains(it))
 }
 
-/// The state, and the stages' meta, with which a task goes on that has lost its own in the checkpoint `id`.
+/// A sound task that has the broadcast state of the `lost` one, if that had any.
+pub(crate) fn sound_sibling(plan: &Plan, lost: TaskId, repairs: &Repairs) -> Option<TaskId> {
+    let topology = plan.topology();
+    let is_sound = |task: &TaskId| !repairs.lost_states.contains(task) && !repairs.lost_parts.contains(task);
+    topology.tasks_of(topology.locate(lost).0).find(is_sound).filter(|_| has_broadcast_state(plan, lost))
+}
+
+/// The state, and the stages' meta, with which a task goes on that has lost its own in the checkpoint `id`. It takes
+/// its broadcast state from the `donor`.
 pub(crate) async fn state_of_lost(
     process: &Arc<Process>,
     instance: &Instance,
     primary: Role,
     id: SnapshotId,
     repairs: &Repairs,
+    donor: Option<TaskId>,
 ) -> Result<(State, Bytes), Halt> {
     let mut state = State::new(&process.pool, &process.local.folder);
-    let Some(task) = sound_sibling(&process.job.plan, id.task, repairs) else { return Ok((state, Bytes::new())) };
+    let Some(task) = donor else { return Ok((state, Bytes::new())) };
     let transfer = process.pending_metrics.with(|it| it.begin(id.task, Work::Restore));
     let (mut theirs, part) = load(process, instance, SnapshotId { task, ..id }, &transfer).await?;
     let read = |task| async move { read_part(process, instance, SnapshotId { task, ..id }).await.map(|it| (task, it)) };

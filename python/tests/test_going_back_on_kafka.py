@@ -1,10 +1,10 @@
-"""Open bugs of going back to a savepoint on Kafka; see docs/known-issues.md."""
+"""Going back to a savepoint on Kafka reads nothing that was skipped, and is refused on other brokers."""
 
 import json
 import subprocess
 from pathlib import Path
 
-from known_issues import expect, known_issue, launch, settled, stop
+from known_issues import launch, settled, stop
 from support import SERVERS, server, wait_for
 from test_imports import create_input, produce
 from test_sources_read_again import CHARGES, COUNTS, save_and_stop
@@ -23,7 +23,6 @@ def paid_until(folder: Path, last: str) -> set[str]:
     return wait_for(read)
 
 
-@known_issue("state-702")
 def test_going_back_reads_nothing_from_before_the_start_that_an_import_gave_a_source(tmp_path: Path) -> None:
     (tmp_path / "bank").touch()
     with server("kafka", tmp_path / "kafka", 29670, "--heap", "256m") as kafka:
@@ -43,15 +42,13 @@ def test_going_back_reads_nothing_from_before_the_start_that_an_import_gave_a_so
             assert paid_until(tmp_path, "first") == {"first"}
             stop(job)
         with launch(tmp_path, REFUNDS, store, "--from=sunday", "--yes") as job:
-            if "--start-at" in settled(job):
-                return
+            assert settled(job) == ""
             # All three are in one partition and have one key, so they are paid in order.
             produce(kafka, "last")
-            expect(paid_until(tmp_path, "last"), {"first", "last"}, symptom={"skipped", "first", "last"})
+            assert paid_until(tmp_path, "last") == {"first", "last"}
 
 
-@known_issue("state-701")
-def test_a_move_to_another_kafka_with_the_same_control_store_works_or_is_refused(tmp_path: Path) -> None:
+def test_a_move_to_another_kafka_with_the_same_control_store_is_refused(tmp_path: Path) -> None:
     with (
         server("kafka", tmp_path / "old", 29680, "--heap", "256m") as old,
         server("kafka", tmp_path / "new", 29690, "--heap", "256m") as new,
@@ -65,6 +62,7 @@ def test_a_move_to_another_kafka_with_the_same_control_store_works_or_is_refused
             save_and_stop(job, "monday")
         with launch(tmp_path, COUNTS, f"--kafka={new}", "--from=monday", "--start-at=earliest", "--yes") as job:
             why = settled(job)
-            has_failed = "the job starts from monday" in job.log.read_text() and "has no record of the job" in why
-            outcome = "refused" if "Nothing has been changed" in why else "failed" if has_failed else why
-            expect(outcome, "", "refused", symptom="failed")
+            assert "Nothing has been changed" in why and "new control store" in why
+        with launch(tmp_path, COUNTS, f"--kafka={old}") as job:
+            assert settled(job) == ""
+            assert '"count":1' in job.tarn("state", "count", "a")
