@@ -9,6 +9,6 @@
 **Fix.** A share withdraws its receipt before it writes, and fails if the job's record has changed meanwhile. A coordinator reads all receipts again after each wait, and withdraws them all when it refuses.
 A stopping point for each run would need a record that names one for each task.
 
-**Limit.** Two runs of one share at the same time are not kept apart. With other files, each task has the rows of one run or the other.
+Two runs of one share at the same time were not kept apart. [A lease](two-runs-of-one-share.md) and [parts that replace none](known-113-a-frozen-share-wrote-late.md) have since mended that.
 
 **Tests.** `after_a_refusal_one_mended_share_does_not_let_in_another_that_lacks_rows`, and the failed repeat in `machines_import_a_share_each_and_the_job_starts_once_all_have`.

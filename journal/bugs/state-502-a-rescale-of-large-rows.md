@@ -1,6 +1,6 @@
 # state-502: a change of parallelism keeps 1,024 rows of each new task in memory whatever their size, and took a worker to twelve times its `memory`
 
-**This bug is open.** **Found by** a test of state that is larger than memory, at f3504233.
+**Found by** a test of state that is larger than memory, at f3504233.
 
 **Promise.** guarantees.md: "A worker stays within its `memory` setting plus 128 MiB." operations.md: "State may be larger than `memory`."
 
@@ -12,8 +12,6 @@
 
 **Cause.** crates/tarn/src/task/inheritance.rs:135. `Filling::put` lets the state evict only after every 1,024th row. All the new tasks on a worker fill at once, so their batches add up.
 
-**The likely fix.** Call `absorb` by bytes too, such as after each sixteenth of the pool's budget.
+**Fix.** A state that is being filled absorbs its rows after each MiB too. So do a savepoint's collections and `State::retain`, which had the same count.
 
-**Elsewhere.** The same count is in stored/disassembly.rs:190 (a savepoint's collections), and in tarn-state/src/state/scan.rs:57.
-
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Test.** `test_a_rescale_of_large_rows_stays_within_memory` in `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.

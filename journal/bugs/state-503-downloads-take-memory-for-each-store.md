@@ -1,6 +1,6 @@
 # state-503: with several checkpoint stores, a rollback's downloads take 64 MiB of memory for each store, outside the budget
 
-**This bug is open.** **Found by** a test of state that is larger than memory, at f3504233.
+**Found by** a test of state that is larger than memory, at f3504233.
 
 **Promise.** guarantees.md: "A worker stays within its `memory` setting plus 128 MiB."
 
@@ -12,6 +12,8 @@
 
 **Cause.** crates/tarn-state/src/checkpoints/mod.rs:183 gives each store its own `downloads` semaphore of eight pieces of 8 MiB. `SpreadCheckpoints::with_upload_memory` shares the limit for uploads only.
 
-**The likely fix.** One limit in bytes for all of a worker's downloads, taken from its `memory`.
+**Fix.** All stores share one limit, which is a sixteenth of `memory`, but at least the 64 MiB of one store and at most that for each.
 
-**Test.** There is none yet.
+**Cost.** A worker with under 1 GiB downloads eight pieces at a time, however many stores there are.
+
+**Test.** `more_stores_take_no_more_memory_for_downloads_than_is_given` in `checkpoints/spread.rs`.

@@ -6,6 +6,7 @@
 
 **Cause.** An emptied `reorder` expects each key's first number, as in [known-128](known-128-reorder-waits-for-good.md). An import is refused for that reason, but a waiver has no such check, and it affects every key of the task.
 
-**Likely fix.** Note in an emptied task's meta that its turns are unknown, and let each key's first wait end as it does after a dead letter. At least name the stall among the losses.
+**Likely fix.** Note in an emptied task's meta that its turns are unknown, and let each key's first wait end as it does after a dead letter.
+That has not been built. The list of losses now names the stall and its remedy, which is no fix.
 
-**Test.** `test_a_reorder_that_recover_has_emptied_goes_on_or_is_named` in `python/tests/test_known_issues_tools_recovery.py`, which is expected to fail.
+**Test.** `test_a_reorder_that_recover_has_emptied_goes_on` in `python/tests/test_known_issues_tools_recovery.py`, which is expected to fail.

@@ -7,6 +7,7 @@
 **Cause.** `is_finished` in `tarn-runtime/src/admission/import/mod.rs` makes any import again once the last one has failed, even one that the job made long before. `vet` in `outputs.rs` then gives `Takeover::None`, since the job has taken no step since an import, so `consent::require` asks nothing. By the code, a leftover `--import` does the same, and so does a coordinator of the old deployment that is restarted by itself.
 
 **Fix.** After a failed import, only that same import is made again, unless the job has never run. One that the job made earlier counts as done, so the job goes on from the state that failed to be taken on.
-One that the job has never made still replaces the failed one unasked, which is open. Asking for every such import was tried and undone, because `test_imports.py` rightly replaces a failed going back with a *later* savepoint and no consent. To tell the two apart, the record must note how far back the failed import went.
+One that the job has never made needs consent if it is behind the failed import in any partition. Asking for every such import was tried and undone, because `test_imports.py` rightly replaces a failed going back with a *later* savepoint and no consent.
+We had guessed that the record must note how far back the failed import went. Its stopping point has those offsets already.
 
-**Test.** `test_after_a_failed_import_a_leftover_from_does_not_take_the_job_back` in `python/tests/test_sources_read_again.py`. `test_after_a_failed_import_an_older_savepoint_needs_consent` in `test_known_issues_tools_recovery.py` is expected to fail.
+**Test.** `test_after_a_failed_import_a_leftover_from_does_not_take_the_job_back` in `python/tests/test_sources_read_again.py`, and `test_after_a_failed_import_an_older_savepoint_needs_consent` in `test_recoveries.py`.

@@ -61,6 +61,21 @@ def test_the_consent_that_a_renamed_job_had_at_its_import_lasts(tmp_path: Path) 
         assert job.values("out", 2) == [1, 2]
 
 
+def test_a_renamed_job_has_a_checkpoint_before_it_makes_a_write_that_it_inherits(tmp_path: Path) -> None:
+    noting = NAMED.replace(
+        "    while not",
+        """        print(*glob.glob("shadow/checkpoints/*/*/parts/*_[01]"), file=open("parts", "a"), flush=True)
+    while not""",
+    ).replace("import asyncio", "import asyncio, glob")
+    save_while_a_write_waits(tmp_path, noting)
+    with launch(tmp_path, noting, *SHADOW, "--allow-writes=pay", "--checkpoint-interval=1h") as job:
+        job.await_protection()
+        assert job.values("out", 1) == [1]
+    own = {it.name for it in tmp_path.glob("shadow/checkpoints/*/*/parts/*_[01]")}
+    at_call = next(line for line in (tmp_path / "parts").read_text().splitlines() if line).split()
+    assert len(own) >= 2 and own <= {Path(it).name for it in at_call}
+
+
 def test_a_write_that_waits_in_a_savepoint_is_held_to_its_request(tmp_path: Path) -> None:
     save_while_a_write_waits(tmp_path)
     other = NAMED.replace("ask=lambda payment: payment", "ask=lambda payment: -payment")

@@ -51,7 +51,8 @@ pub(crate) async fn watch(process: Arc<Process>, instance: Instance) {
     };
     let mut age = Age::new(Instant::now());
     let find = || {
-        let age = process.led.borrow().as_ref().map(|led| age.follow(Instant::now(), &led.progress)).unwrap_or_default();
+        let age =
+            process.led.borrow().as_ref().map(|led| age.follow(Instant::now(), &led.progress)).unwrap_or_default();
         let found = shortest.borrow().as_ref().and_then(|(retention, stream)| warning(age, *retention, stream));
         std::future::ready(Ok(Vec::from_iter(found)))
     };
@@ -59,7 +60,10 @@ pub(crate) async fn watch(process: Arc<Process>, instance: Instance) {
 }
 
 /// Of the inputs that lose messages by their age alone.
-async fn shortest_retention(process: &Process, instance: &Instance) -> tarn_connectors::Result<Option<(Duration, String)>> {
+async fn shortest_retention(
+    process: &Process,
+    instance: &Instance,
+) -> tarn_connectors::Result<Option<(Duration, String)>> {
     let (input, mut found) = (&instance.stores.input, Vec::new());
     for stream in process.job.plan.inputs().map(str::to_owned).collect::<Vec<_>>() {
         let retention = input.retention(&stream).await?;

@@ -40,8 +40,10 @@ pub(crate) async fn assess(
         let is_source = plan.vertices[topology.locate(*task).0.0].source.is_some();
         !record.reshapes_another() && (is_source || topology.is_sink(*task))
     };
-    let suspects = topology.tasks().filter(|it| (lost.contains(it) || is_assessed(it)) && !repairs.lost_parts.contains(it));
-    let read = |task| async move { anyhow::Ok(sound_part(instance, task, checkpoint).await?.is_none().then_some(task)) };
+    let suspects =
+        topology.tasks().filter(|it| (lost.contains(it) || is_assessed(it)) && !repairs.lost_parts.contains(it));
+    let read =
+        |task| async move { anyhow::Ok(sound_part(instance, task, checkpoint).await?.is_none().then_some(task)) };
     let reads = Vec::from_iter(suspects.map(read));
     let damaged: Vec<_> = stream::iter(reads).buffered(PARTS_AT_ONCE).try_collect().await?;
     repairs.lost_parts.extend(damaged.into_iter().flatten());

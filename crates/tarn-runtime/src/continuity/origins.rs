@@ -27,7 +27,8 @@ fn store_of(job: &Job, instance: &Instance, plan: &Plan, source: VertexId) -> Op
 
 async fn read(store: &dyn ControlStore) -> Result<(u64, Changes)> {
     let stored = store.read().await?;
-    let decode = || wire::decode(&stored.progress).map_err(|why| Error::fatal(format!("a source's origin is damaged: {why}")));
+    let decode =
+        || wire::decode(&stored.progress).map_err(|why| Error::fatal(format!("a source's origin is damaged: {why}")));
     Ok((stored.version, if stored.version == 0 { Changes::new() } else { decode()? }))
 }
 
@@ -56,7 +57,13 @@ pub async fn note(job: &Job, instance: &Instance, checkpoint: Tick) -> Result<()
 }
 
 /// The origin that `task` had in a checkpoint which `plan` has made, if it is a source's and that has been noted.
-pub async fn find(job: &Job, instance: &Instance, plan: &Plan, task: TaskId, checkpoint: Tick) -> Result<Option<Epoch>> {
+pub async fn find(
+    job: &Job,
+    instance: &Instance,
+    plan: &Plan,
+    task: TaskId,
+    checkpoint: Tick,
+) -> Result<Option<Epoch>> {
     let Some(store) = store_of(job, instance, plan, plan.topology().locate(task).0) else { return Ok(None) };
     Ok(origin_at(&read(&*store).await?.1, checkpoint).map(Epoch))
 }

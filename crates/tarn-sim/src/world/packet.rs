@@ -276,7 +276,8 @@ impl Call {
             | Call::Opening(_)
             | Call::Write(_)
             | Call::GreetOutput(..) => Store::Output,
-            Call::Upload { .. } | Call::FindPart(..)
+            Call::Upload { .. }
+            | Call::FindPart(..)
             | Call::Download(..)
             | Call::Inspect(_)
             | Call::ReadPart(..)

@@ -166,7 +166,10 @@ impl World {
                     bases.insert((checkpoint, primary.task), base);
                     let rows = files.rows();
                     let replaced = checkpoints.insert((checkpoint, primary.task), (files, part));
-                    assert!(replaced.is_none_or(|(files, _)| files.rows() == rows), "a cut is the same whoever stores it");
+                    assert!(
+                        replaced.is_none_or(|(files, _)| files.rows() == rows),
+                        "a cut is the same whoever stores it"
+                    );
                 }
                 Some(Reply::Event(Event::Uploaded(primary, checkpoint)))
             }

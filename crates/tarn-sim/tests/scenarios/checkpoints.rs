@@ -15,7 +15,7 @@ fn start_with(setup: Setup) -> (Sim, Tick, BarrierId) {
     (sim, checkpoint, upload)
 }
 
-pub fn start() -> (Sim, Tick, BarrierId) {
+fn start() -> (Sim, Tick, BarrierId) {
     start_with(chain(1))
 }
 
@@ -97,18 +97,25 @@ fn the_death_of_a_primary_whose_part_is_stored_costs_no_checkpoint() {
     sim.finish();
 }
 
+/// Gives the checkpoint, and the next one that completes.
+pub fn lose_every_copy_of_a_cut(fault: fn(&mut Sim, Node)) -> (Tick, Tick) {
+    let (mut sim, checkpoint, _) = start();
+    sim.crash(sim.standbys(MIDDLE)[0]);
+    sim.run_until(|sim| !sim.is_protected());
+    sim.run_until_protected();
+    let middle = sim.primary(MIDDLE);
+    fault(&mut sim, middle);
+    sim.run_until_next(Moment::Checkpoint);
+    let complete = sim.record().progress.checkpoint;
+    assert_eq!(sim.count(Moment::Rollback), 0);
+    sim.finish();
+    (checkpoint, complete)
+}
+
 #[test]
 fn a_checkpoint_whose_part_died_with_every_copy_of_its_cut_is_given_up_for_another() {
     for fault in [Sim::crash, Sim::vanish] {
-        let (mut sim, checkpoint, _) = start();
-        sim.crash(sim.standbys(MIDDLE)[0]);
-        sim.run_until(|sim| !sim.is_protected());
-        sim.run_until_protected();
-        let middle = sim.primary(MIDDLE);
-        fault(&mut sim, middle);
-        sim.run_until_next(Moment::Checkpoint);
-        assert!(sim.record().progress.checkpoint > checkpoint);
-        assert_eq!(sim.count(Moment::Rollback), 0);
-        sim.finish();
+        let (checkpoint, complete) = lose_every_copy_of_a_cut(fault);
+        assert!(complete > checkpoint);
     }
 }

@@ -29,6 +29,14 @@ fn records_hardly_wait_for_new_standbys() {
     }
 }
 
+/// wide-501. A standby that joins after a checkpoint's cut has no reserve of it.
+#[test]
+#[should_panic(expected = "the checkpoint was given up")]
+fn a_checkpoint_outlives_the_deaths_of_a_standby_and_then_its_primary() {
+    let (checkpoint, complete) = checkpoints::lose_every_copy_of_a_cut(Sim::crash);
+    assert!(complete == checkpoint, "the checkpoint was given up");
+}
+
 /// state-49. Members are admitted only as cuts complete, and a restore has none. So the lost tasks go to the survivors, though an
 /// empty machine is back long before their downloads end.
 #[test]

@@ -301,7 +301,9 @@ impl Shared {
             let size_bytes = job.size_bytes();
             // A batch takes several times as long to write as to gather, and the sweep's next turn must wait for both.
             let outcome = match job {
-                Job::Write { .. } | Job::Reserve(Step::Write(_)) if !is_urgent => self.pool.slack().run(Chore::Checkpoint, || self.perform(job)),
+                Job::Write { .. } | Job::Reserve(Step::Write(_)) if !is_urgent => {
+                    self.pool.slack().run(Chore::Checkpoint, || self.perform(job))
+                }
                 _ => self.perform(job),
             };
             if let Err(error) = outcome {

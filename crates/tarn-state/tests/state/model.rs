@@ -48,7 +48,9 @@ enum Event {
     Snapshot,
     CheckOldestSnapshot,
     /// A cut, at which the primary starts a snapshot and the standby sets a mark. It may keep a reserve, which is checked if it comes to lead.
-    Checkpoint { has_reserve: bool },
+    Checkpoint {
+        has_reserve: bool,
+    },
     /// The files of one of the checkpoints so far reach the state that set its mark, whatever role that has by now.
     Follow(usize),
     /// Both look at some rows, which takes none into memory.

@@ -35,7 +35,8 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, legacy: Le
         let snapshot = unless_disk(run_on(&process.transfers, reserve.ready()).await).map_err(|it| it.to_string())?;
         keep_locally(process.clone(), id, std::future::ready(Ok(snapshot.clone())).boxed().shared()).await;
         let scrub = Scrub::default();
-        let files = || async { sort(store.upload_files(id.task, id.tick, base, &snapshot, part.clone(), &scrub).await) };
+        let files =
+            || async { sort(store.upload_files(id.task, id.tick, base, &snapshot, part.clone(), &scrub).await) };
         send(&process, &store, files).await.map_err(|reason| reason.message)?;
         process.pending_metrics.with(|it| it.uploaded(id.tick, snapshot.size_bytes() + part.len() as u64));
         tracing::info!("task {}'s part of checkpoint {} is uploaded in place of its former primary", id.task, id.tick);
@@ -53,7 +54,8 @@ pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, legacy: Le
 /// Looks for the part until another worker has stored it.
 pub(crate) async fn await_part(process: Arc<Process>, store: Checkpoints, heir: Role, checkpoint: Tick) {
     loop {
-        let look = persist("look for a checkpoint's part", || async { sort(store.has_part(heir.task, checkpoint).await) });
+        let look =
+            persist("look for a checkpoint's part", || async { sort(store.has_part(heir.task, checkpoint).await) });
         match process.doubts.during(Store::Checkpoints, look).await {
             Ok(true) => return process.inbox.done(Event::Uploaded(heir, checkpoint)),
             Ok(false) => process.inbox.done(Event::PartMissing(heir, checkpoint)),

@@ -127,7 +127,10 @@ impl Checkpointing for WorkerDriver {
 
     fn await_part(&mut self, heir: Role, checkpoint: Tick) {
         let store = self.instance().checkpoints.of(heir.task).clone();
-        let looks = BackgroundTask::start(&self.process.transfers, heirs::await_part(self.process.clone(), store, heir, checkpoint));
+        let looks = BackgroundTask::start(
+            &self.process.transfers,
+            heirs::await_part(self.process.clone(), store, heir, checkpoint),
+        );
         let keeper = self.replica(heir).keeper().clone();
         self.uploads.start(heir.task, looks, keeper);
     }

@@ -211,7 +211,8 @@ impl Heir {
         match load(&self.process, &self.instance, id, &transfer).await {
             Ok((state, part)) => Ok((state, meta_at_rest(&part)?)),
             Err(reason) => {
-                let meta = meta_of_lost(&self.process, &self.instance, (&self.former, id), &self.repairs, reason).await?;
+                let meta =
+                    meta_of_lost(&self.process, &self.instance, (&self.former, id), &self.repairs, reason).await?;
                 Ok((State::new(&self.process.pool, &self.process.local.folder), meta))
             }
         }

@@ -304,7 +304,8 @@ mod tests {
         contacts.on_report(&worker, Report { epoch, standing, ..Report::default() }, &assignment);
         for none_final_from in [Some(epoch), None] {
             let progress = Progress { none_final_from, ..Progress::default() };
-            let (record, mut ticker) = (Record { version: 1, assignment: assignment.clone().into(), progress }, Ticker::default());
+            let (record, mut ticker) =
+                (Record { version: 1, assignment: assignment.clone().into(), progress }, Ticker::default());
             ticker.follow(Time::ZERO, &Record::default(), &record);
             assert_eq!(ticker.could_move_frontier(&contacts), none_final_from.is_none());
         }

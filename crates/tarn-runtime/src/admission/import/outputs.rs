@@ -84,7 +84,12 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
 }
 
 /// Whether the job would read input again that the import which it has yet to use has read. Nobody has consented to that.
-async fn is_behind_unused_import(job: &Job, instance: &Instance, record: &Record, origin: Option<&Origin>) -> Result<bool> {
+async fn is_behind_unused_import(
+    job: &Job,
+    instance: &Instance,
+    record: &Record,
+    origin: Option<&Origin>,
+) -> Result<bool> {
     let Some(origin) = origin.filter(|_| !repeats_unused_import(job, record)) else { return Ok(false) };
     let unused = plan_of(record.job_of_checkpoint())?;
     for (vertex, planned) in unused.vertices.iter().enumerate() {
@@ -110,7 +115,12 @@ fn source_in(plan: &Plan, stage: &str, stream: &str) -> Option<usize> {
 }
 
 /// How far the last checkpoint, which `plan` has made, has read each partition of a source.
-async fn offsets_read(instance: &Instance, record: &Record, plan: &Plan, source: VertexId) -> Result<BTreeMap<u32, u64>> {
+async fn offsets_read(
+    instance: &Instance,
+    record: &Record,
+    plan: &Plan,
+    source: VertexId,
+) -> Result<BTreeMap<u32, u64>> {
     let mut offsets = BTreeMap::new();
     for task in plan.topology().tasks_of(source) {
         let read = || async { sound_part(instance, task, record.progress.checkpoint).await.map_err(sort) };
