@@ -897,3 +897,14 @@ The test of a source that takes its keys from a sibling sent its messages withou
 
 `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` met [an open bug](bugs/clients-403-a-takeover-forgot-the-read-mark.md) when a handover came just before its kill. That one symptom is now an expected failure, if a handover came in the 1.5 s before the kill. Its timing and its other assertions are the same.
 So it is less strict in that case. A second reader objected to a first form, which excused any handover of that turn, and would rather have the bug mended or shown by a test of its own. The exception should go when the bug does.
+
+## Reserves, recoveries and imports
+
+| test | change | why |
+| --- | --- | --- |
+| `a_checkpoint_whose_part_died_with_its_worker_is_given_up_for_another` | It is now `…_with_every_copy_of_its_cut_…`, and first replaces the standby | One death [no longer voids a checkpoint](reserves.md). It asks the same of the case that still does |
+| `a_primary_that_was_paused_and_replaced_finishes_its_part_under_another_leader` | The heir's calls to the store are held until the former primary has uploaded | The heir would otherwise complete the checkpoint first. It asserts the same |
+| The worker's seeded test | Standbys keep reserves, an heir uploads its reserve while the former primary may go on, and eight in a hundred events that only opened the gates may now be a death during a checkpoint | Stricter. Each seed has another story than before |
+| The model of `tarn-state` | Half of its marks have a reserve, which is opened if that state comes to lead | Stricter |
+| The expected failures of wide-501, tools-603, 605, 608, 609 and 611, and state-502, 701 and 702 | They must pass, and have lost the other outcomes that they allowed. Those of `tarn recover` and imports have moved to `test_recoveries.py` and `test_going_back_on_kafka.py` | Stricter |
+| The expected failure of tools-604 | It no longer passes for a stall that is only named, and asks that it is named | Stricter |
