@@ -17,6 +17,7 @@ mod step;
 mod upkeep;
 
 pub use peek::Peek;
+pub use scan::ABSORBED_BYTES_MAX;
 pub use small::{SMALL_BYTES_MAX, Spot, same_words};
 pub use standby::Mark;
 
@@ -213,6 +214,7 @@ impl State {
     }
 
     fn start_sweep(&mut self, kind: Kind, chore: Option<Chore>) {
+        self.sweeps.wake_reserve();
         // The sweep's patches go on top of what is left from its time as a standby.
         self.write_backlog();
         let (generation, batch_bytes_max) = (self.sweeps.end_generation(), self.batch_bytes_max());
@@ -315,7 +317,7 @@ impl State {
 
     #[inline(always)]
     fn pay_sweeps(&mut self, address: Address) {
-        if !self.sweeps.is_idle() {
+        if !self.sweeps.is_idle() || self.sweeps.has_dormant_reserve() {
             std::hint::cold_path();
             self.sweeps.collect(&mut self.cache.arena, address);
         }
