@@ -55,6 +55,8 @@ impl<T: Data, U: Data, F> Operator for MapBatch<T, U, F>
 where
     F: Fn(&[T], &mut Context<Unkeyed>) -> Result<Vec<U>, crate::Error> + 'static,
 {
+    crate::operators::keeps_nothing!();
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let (tags, records): (Vec<_>, Vec<_>) = self.input.read().unzip();
         let (mut output, size, map) = (self.output.write(), self.size, &*self.map);

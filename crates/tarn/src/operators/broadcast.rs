@@ -374,6 +374,23 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
         decode::<(B, V)>(value).map(drop)
     }
 
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
+    /// It has only entries.
+    fn check_value(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn order(&self) -> super::Order {
+        super::Order::Keeps
+    }
+
+    fn deadlines(&self) -> Option<&crate::operators::deadlines::Deadlines> {
+        None
+    }
+
     fn timer_bytes(&self) -> usize {
         self.winners.timer_bytes()
     }

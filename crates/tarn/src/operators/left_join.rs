@@ -198,6 +198,15 @@ impl<L: Data + Timed, R: Data + Timed> Operator for LeftJoin<L, R> {
         Some(&self.sides.deadlines)
     }
 
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
+    /// It has only entries.
+    fn check_value(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
     fn timer_bytes(&self) -> usize {
         self.sides.deadlines.timers.size_bytes()
     }

@@ -60,6 +60,8 @@ where
     F: Fn(L) -> U + Copy + 'static,
     G: Fn(R) -> U + Copy + 'static,
 {
+    crate::operators::keeps_nothing!();
+
     fn as_merge(&self) -> Option<&dyn Merging> {
         Some(self)
     }

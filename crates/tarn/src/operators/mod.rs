@@ -54,6 +54,9 @@ use tarn_state::State;
 pub(crate) const ENGINE_SLOT: u8 = 0;
 
 /// One operator's share of [`Stages`](tarn_plan::program::Stages), whose methods these mirror. Some have other [`roles`] too.
+///
+/// Whatever says how state is cut, restored, inherited, found, erased, checked or timed has no default, so that a
+/// forgotten method does not compile. An operator with less to say calls [`keeps_nothing`] or [`keeps_no_rows`].
 pub(crate) trait Operator {
     /// Emits what comes before the step's records, such as the results of timers. The operators after it have begun already.
     fn begin(&mut self, _step: &mut Step<'_>) -> Result<()> {
@@ -62,9 +65,7 @@ pub(crate) trait Operator {
 
     /// Turns the step's batch in each of its input pipes into one in each of its output pipes. A
     /// [`Receiver`](crate::step::fusion::Receiver) has had its records by now, and only ends its step.
-    fn run(&mut self, _step: &mut Step<'_>) -> Result<()> {
-        Ok(())
-    }
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()>;
 
     /// Tells a stage with features what those lack, once it has inherited all that it will.
     fn note_filling(&mut self, _filling: crate::features::Filling) {}
@@ -73,9 +74,7 @@ pub(crate) trait Operator {
     /// not decoded for this, so a stage that goes by their times takes them to be close to the last that it saw.
     fn guess_rows(&self, _keys: &[&[u8]], _rows: &mut Vec<Vec<u8>>) {}
 
-    fn restore(&mut self, _from: Restore<'_>) -> Result<()> {
-        Ok(())
-    }
+    fn restore(&mut self, from: Restore<'_>) -> Result<()>;
 
     /// Does a short piece of what `restore` left for later. Returns whether all is done.
     fn load_slice(&mut self, _state: &mut State) -> Result<bool> {
@@ -91,14 +90,10 @@ pub(crate) trait Operator {
     }
 
     /// Gives its part of the meta, which is empty if it has nothing outstanding.
-    fn cut(&mut self, _state: &mut State) -> Result<Vec<u8>> {
-        Ok(Vec::new())
-    }
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>>;
 
     /// Takes its share of what a namesake in a stopped job had beside rows. It has been restored from nothing.
-    fn inherit(&mut self, _from: Bequest<'_>) -> Result<()> {
-        Ok(())
-    }
+    fn inherit(&mut self, from: Bequest<'_>) -> Result<()>;
 
     /// What becomes of a row in its slot if it is discarded and [keeps the records that wait](crate::upgrade::outliving).
     fn outliving_row(&self, _row_key: &[u8], _value: &[u8], _check: KeyCheck<'_>) -> Result<Option<Vec<u8>>> {
@@ -107,14 +102,10 @@ pub(crate) trait Operator {
 
     /// Notes the keys that [`erase`](Self::erase) would find, apart from those with a value in their own rows. No step logs
     /// this, so it must change nothing.
-    fn find(&self, _it: &mut Editing<'_>) -> Result<()> {
-        Ok(())
-    }
+    fn find(&self, it: &mut Editing<'_>) -> Result<()>;
 
     /// Removes all that it has for some keys, so that no row is left with their bytes after the next cut.
-    fn erase(&mut self, _it: &mut Editing<'_>) -> Result<()> {
-        unreachable!("only a stage that keeps state is edited")
-    }
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()>;
 
     /// Gives a key what the stage's [editor](crate::task::editing::Editor) has read.
     fn set(&mut self, _it: &mut Editing<'_>, _key: &[u8], _setting: &Setting) -> Result<()> {
@@ -122,9 +113,7 @@ pub(crate) trait Operator {
     }
 
     /// How much longer the key of a row in its slot is than the key that the row belongs to.
-    fn suffix_bytes(&self) -> usize {
-        0
-    }
+    fn suffix_bytes(&self) -> usize;
 
     /// The key that one of the rows in its slot belongs to.
     fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
@@ -132,30 +121,20 @@ pub(crate) trait Operator {
     }
 
     /// Fails if it could not read this value in its slot.
-    fn check_value(&self, _row_key: &[u8], _value: &[u8]) -> Result<()> {
-        Ok(())
-    }
+    fn check_value(&self, row_key: &[u8], value: &[u8]) -> Result<()>;
 
     /// The same for a row that is named like those of its [chains](chain), or has an entry of its broadcast state.
-    fn check_entry(&self, _row_key: &[u8], _value: &[u8]) -> Result<()> {
-        Ok(())
-    }
+    fn check_entry(&self, row_key: &[u8], value: &[u8]) -> Result<()>;
 
-    fn timer_bytes(&self) -> usize {
-        0
-    }
+    fn timer_bytes(&self) -> usize;
 
-    fn next_timer_us(&self) -> Option<u64> {
-        None
-    }
+    fn next_timer_us(&self) -> Option<u64>;
 
     fn as_merge(&self) -> Option<&dyn merge::Merging> {
         None
     }
 
-    fn order(&self) -> Order {
-        Order::Keeps
-    }
+    fn order(&self) -> Order;
 
     /// If it gives records as the watermark moves, when the first of its timers for that is due.
     fn next_event_timer_us(&self) -> Option<u64> {
@@ -163,10 +142,70 @@ pub(crate) trait Operator {
     }
 
     /// For the status: what it goes by in event time, if it keeps that in its meta.
-    fn deadlines(&self) -> Option<&deadlines::Deadlines> {
-        None
-    }
+    fn deadlines(&self) -> Option<&deadlines::Deadlines>;
 }
+
+/// The methods of an [`Operator`] that has no slot and no timers, and keeps all that it has in its meta.
+macro_rules! keeps_no_rows {
+    () => {
+        fn find(&self, _: &mut $crate::task::editing::Editing<'_>) -> $crate::step::fault::Result<()> {
+            Ok(())
+        }
+
+        fn erase(&mut self, _: &mut $crate::task::editing::Editing<'_>) -> $crate::step::fault::Result<()> {
+            unreachable!("only a stage that keeps rows is edited")
+        }
+
+        fn suffix_bytes(&self) -> usize {
+            0
+        }
+
+        fn check_value(&self, _: &[u8], _: &[u8]) -> $crate::step::fault::Result<()> {
+            Ok(())
+        }
+
+        fn check_entry(&self, _: &[u8], _: &[u8]) -> $crate::step::fault::Result<()> {
+            Ok(())
+        }
+
+        fn deadlines(&self) -> Option<&$crate::operators::deadlines::Deadlines> {
+            None
+        }
+
+        fn timer_bytes(&self) -> usize {
+            0
+        }
+
+        fn next_timer_us(&self) -> Option<u64> {
+            None
+        }
+    };
+}
+
+/// The methods of an [`Operator`] that keeps nothing from one step to the next.
+macro_rules! keeps_nothing {
+    () => {
+        $crate::operators::keeps_no_rows!();
+
+        fn restore(&mut self, _: $crate::operators::Restore<'_>) -> $crate::step::fault::Result<()> {
+            Ok(())
+        }
+
+        fn cut(&mut self, _: &mut tarn_state::State) -> $crate::step::fault::Result<Vec<u8>> {
+            Ok(Vec::new())
+        }
+
+        fn inherit(&mut self, _: $crate::operators::Bequest<'_>) -> $crate::step::fault::Result<()> {
+            Ok(())
+        }
+
+        fn order(&self) -> $crate::operators::Order {
+            $crate::operators::Order::Keeps
+        }
+    };
+}
+
+pub(crate) use {keeps_no_rows, keeps_nothing};
 
 /// What an operator does to records that come in the order of their event times.
 #[derive(Clone, Copy, PartialEq)]

@@ -245,6 +245,18 @@ impl<T: Data, F> Operator for Reorder<T, F> {
         self.holds.inherit(Holds::restore(from.former_slot, holds)?, from.state, from.portion)
     }
 
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
+    fn order(&self) -> super::Order {
+        super::Order::Keeps
+    }
+
+    fn deadlines(&self) -> Option<&crate::operators::deadlines::Deadlines> {
+        None
+    }
+
     fn timer_bytes(&self) -> usize {
         self.lines.losses.timer_bytes() + self.holds.timer_bytes()
     }

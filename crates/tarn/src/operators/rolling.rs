@@ -323,6 +323,11 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         Some(&self.sorter.deadlines)
     }
 
+    /// It has no chains.
+    fn check_entry(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
     fn timer_bytes(&self) -> usize {
         self.sorter.deadlines.timers.size_bytes() + self.queues.purges.size_bytes()
     }

@@ -162,6 +162,20 @@ where
         Some(&self.deadlines)
     }
 
+    /// A key has nothing but the value in its own row.
+    fn find(&self, _: &mut Editing<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
+    /// It has no chains.
+    fn check_entry(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
     fn timer_bytes(&self) -> usize {
         self.deadlines.timers.size_bytes()
     }

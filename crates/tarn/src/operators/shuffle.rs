@@ -222,6 +222,8 @@ impl<T: Data> Exit<T> {
 }
 
 impl<T> Operator for Exit<T> {
+    crate::operators::keeps_nothing!();
+
     /// Sends the notices.
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         for notice in step.notices.take(|reorder| self.reorders.contains_key(&reorder)) {
@@ -579,6 +581,8 @@ impl Entry {
 }
 
 impl Operator for Entry {
+    crate::operators::keeps_nothing!();
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let own = step.station;
         if !self.is_merged && !self.runs.is_sorted_by_key(|run| run.inlet) {

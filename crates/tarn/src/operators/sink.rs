@@ -40,7 +40,13 @@ struct Waiting {
     stand_in: Option<u64>,
 }
 
-impl<T, F> Operator for Sink<T, F> {}
+impl<T, F> Operator for Sink<T, F> {
+    crate::operators::keeps_nothing!();
+
+    fn run(&mut self, _: &mut Step<'_>) -> Result<()> {
+        Ok(())
+    }
+}
 
 impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
     const LENDS_RECORDS: bool = true;

@@ -375,6 +375,11 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
         Some(&self.sorter.deadlines)
     }
 
+    /// It has no chains.
+    fn check_entry(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
     fn timer_bytes(&self) -> usize {
         self.sorter.deadlines.timers.size_bytes()
     }

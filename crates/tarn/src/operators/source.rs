@@ -85,6 +85,12 @@ fn read_meta(bytes: &[u8]) -> Result<(Meta, EarlyTimes, Option<Boundary>)> {
 pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
 
 impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
+    crate::operators::keeps_no_rows!();
+
+    fn order(&self) -> crate::operators::Order {
+        crate::operators::Order::Keeps
+    }
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let shares = step.input.shares.filter(|_| self.time_of.is_some() || self.pacing.turn.is_awaited);
         shares.into_iter().for_each(|shares| self.follow(shares));

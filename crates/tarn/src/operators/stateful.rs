@@ -600,6 +600,14 @@ where
         self.memory.deadlines.as_ref()
     }
 
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
+    fn check_entry(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
     fn timer_bytes(&self) -> usize {
         let by_watermark = self.memory.deadlines.as_ref().map_or(0, |deadlines| deadlines.timers.size_bytes());
         self.memory.timers.size_bytes() + self.memory.purges.timers.size_bytes() + by_watermark

@@ -18,7 +18,13 @@ pub(crate) struct FlatMap<U, K, F> {
     pub key: PhantomData<K>,
 }
 
-impl<U, K, F> Operator for FlatMap<U, K, F> {}
+impl<U, K, F> Operator for FlatMap<U, K, F> {
+    crate::operators::keeps_nothing!();
+
+    fn run(&mut self, _: &mut Step<'_>) -> Result<()> {
+        Ok(())
+    }
+}
 
 impl<T: Data, U: Data, K, I, F> Receiver<T> for FlatMap<U, K, F>
 where
@@ -45,7 +51,13 @@ pub(crate) struct Filter<T, K, F> {
     pub key: PhantomData<K>,
 }
 
-impl<T, K, F> Operator for Filter<T, K, F> {}
+impl<T, K, F> Operator for Filter<T, K, F> {
+    crate::operators::keeps_nothing!();
+
+    fn run(&mut self, _: &mut Step<'_>) -> Result<()> {
+        Ok(())
+    }
+}
 
 impl<T: Data, K, F: Fn(&T, &mut Context<K>) -> bool + 'static> Receiver<T> for Filter<T, K, F> {
     const LENDS_RECORDS: bool = true;
@@ -79,6 +91,8 @@ impl<T: Data, L: Data, R: Data, K, F> Operator for Split<T, L, R, K, F>
 where
     F: Fn(T, &mut Context<K>) -> Either<L, R> + 'static,
 {
+    crate::operators::keeps_nothing!();
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let (mut left, mut right) = (self.pipes.output.write(), self.pipes.side.write());
         step.attempt_each(self.pipes.input.read(), &mut (), |step, (), tag, record| {

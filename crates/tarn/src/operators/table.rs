@@ -102,6 +102,28 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
         Ok(if purges.is_empty() { purges } else { postcard::to_stdvec(&purges)? })
     }
 
+    /// A key has nothing but the value in its own row.
+    fn find(&self, _: &mut Editing<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
+    /// It has no chains.
+    fn check_entry(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn order(&self) -> super::Order {
+        super::Order::Keeps
+    }
+
+    fn deadlines(&self) -> Option<&crate::operators::deadlines::Deadlines> {
+        None
+    }
+
     fn timer_bytes(&self) -> usize {
         self.winners.timer_bytes()
     }

@@ -126,6 +126,20 @@ impl<T: Data> Receiver<Request<T>> for Numbering<T> {
 }
 
 impl<T> Operator for Numbering<T> {
+    crate::operators::keeps_no_rows!();
+
+    fn run(&mut self, _: &mut Step<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    fn inherit(&mut self, _: crate::operators::Bequest<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    fn order(&self) -> crate::operators::Order {
+        crate::operators::Order::Keeps
+    }
+
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
         Ok(postcard::to_stdvec(&self.counts)?)
     }
@@ -195,6 +209,16 @@ impl<T: Data> Reordering<T> {
 }
 
 impl<T: Data> Operator for Reordering<T> {
+    crate::operators::keeps_no_rows!();
+
+    fn inherit(&mut self, _: crate::operators::Bequest<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    fn order(&self) -> crate::operators::Order {
+        crate::operators::Order::Keeps
+    }
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         catch(|| self.release(step)).map_err(|fault| step.stop_at(fault))
     }

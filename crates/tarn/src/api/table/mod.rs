@@ -141,6 +141,8 @@ struct Rows {
 }
 
 impl Operator for Rows {
+    crate::operators::keeps_nothing!();
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let mut headers = Vec::new();
         for (tag, Row { json, sorted }) in self.input.read().as_slice() {

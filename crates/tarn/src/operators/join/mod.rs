@@ -274,6 +274,19 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
         Some(&self.buckets.deadlines)
     }
 
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
+    /// It has only entries.
+    fn check_value(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn order(&self) -> super::Order {
+        super::Order::Keeps
+    }
+
     fn timer_bytes(&self) -> usize {
         self.buckets.deadlines.timers.size_bytes()
     }

@@ -310,6 +310,11 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         Some(&self.store.deadlines)
     }
 
+    /// It has no chains.
+    fn check_entry(&self, _: &[u8], _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
     fn timer_bytes(&self) -> usize {
         self.store.deadlines.timers.size_bytes()
     }
