@@ -11,7 +11,11 @@ pub struct Value(Option<Py<PyAny>>);
 
 impl Drop for Value {
     fn drop(&mut self) {
-        Python::try_attach(|_| drop(self.0.take()));
+        Python::try_attach(|py| {
+            drop(self.0.take());
+            // Only the collector frees a cycle, and a steady job never makes enough objects to start it.
+            let _ = py.import("gc").and_then(|gc| gc.call_method0("collect"));
+        });
     }
 }
 

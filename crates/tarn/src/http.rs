@@ -29,11 +29,13 @@ use reqwest::header::{
     TRANSFER_ENCODING,
 };
 use reqwest::{Client, StatusCode, Url};
+use rustix::process::{Resource, getrlimit};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
-use std::sync::OnceLock;
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
+use tokio::sync::Semaphore;
 
 /// Answers go into the decision log, so a body longer than this is refused.
 const BODY_BYTES_MAX: usize = 1 << 20;
@@ -41,19 +43,44 @@ const HEADERS_MAX: usize = 1024;
 const EXCERPT_BYTES: usize = 200;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
+/// A process's clients may have one in this many of its open files. State has a quarter too, and each listener a sixth.
+const OPEN_FILES_DIVISOR: u64 = 4;
+
+/// Each [`Pool`] has a clone, so that they can be counted.
+static POOLS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 
 /// An API whose answers are JSON documents of type `A`.
 ///
 /// Each request has the call's [`CallId`] as its `Idempotency-Key` header. It is tried again after a broken connection
 /// or a status of 408, 425, 429 or 5xx. So it is after a 409 that has `Retry-After`, or [may be about an earlier
 /// attempt](Service::may_mean_busy). Any other answer is final, and is an `A` or a [`Refusal`]. Redirects are not followed.
+///
+/// A worker's APIs share a quarter of its limit on open files, in equal parts. A call that finds its API's part in use
+/// waits, and its timeout starts when it has a connection.
 #[derive(Clone)]
 pub struct Http<A> {
     base: Url,
     headers: HeaderMap,
     is_read_only: bool,
-    client: OnceLock<Result<Client, String>>,
+    pool: OnceLock<Result<Arc<Pool>, String>>,
     answer: PhantomData<fn() -> A>,
+}
+
+/// One API's connections. Each has a share of its own, so that an API which hangs holds up no other.
+struct Pool {
+    client: Client,
+    /// Made for the first call, when the worker has warmed up all its APIs.
+    permits: OnceLock<Semaphore>,
+    pools: Arc<()>,
+}
+
+impl Pool {
+    fn permits(&self) -> &Semaphore {
+        self.permits.get_or_init(|| {
+            let files = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) / OPEN_FILES_DIVISOR;
+            Semaphore::new((files as usize / (Arc::strong_count(&self.pools) - 1)).clamp(1, Semaphore::MAX_PERMITS))
+        })
+    }
 }
 
 /// What to ask, relative to the API's URL.
@@ -80,7 +107,7 @@ impl<A> Http<A> {
         let base = Url::parse(url).ok().filter(|base| matches!(base.scheme(), "http" | "https"));
         let base = base.ok_or("a lookup's URL is not of the form http://HOST/PATH or https://HOST/PATH; correct it")?;
         let headers = HeaderMap::from_iter([(ACCEPT, JSON), (ACCEPT_ENCODING, HeaderValue::from_static("identity"))]);
-        Ok(Http { base, headers, is_read_only: false, client: OnceLock::new(), answer: PhantomData })
+        Ok(Http { base, headers, is_read_only: false, pool: OnceLock::new(), answer: PhantomData })
     }
 
     /// Sends a header with every request. Its value never reaches a log.
@@ -98,7 +125,7 @@ impl<A> Http<A> {
         Http { is_read_only, ..self }
     }
 
-    fn client(&self) -> Result<&Client, &str> {
+    fn pool(&self) -> Result<&Pool, &str> {
         let build = || {
             let builder = Client::builder().default_headers(self.headers.clone()).connect_timeout(CONNECT_TIMEOUT);
             // An answer that cannot be read counts as a broken connection, and its request would be sent again and again.
@@ -106,9 +133,11 @@ impl<A> Http<A> {
                 .http1_max_headers(HEADERS_MAX)
                 .http1_allow_obsolete_multiline_headers_in_responses(true)
                 .http1_allow_spaces_after_header_name_in_responses(true);
-            builder.redirect(reqwest::redirect::Policy::none()).build().map_err(|error| describe(error).to_string())
+            let client = builder.redirect(reqwest::redirect::Policy::none()).build();
+            let client = client.map_err(|error| describe(error).to_string())?;
+            Ok(Arc::new(Pool { client, permits: OnceLock::new(), pools: POOLS.clone() }))
         };
-        self.client.get_or_init(build).as_ref().map_err(String::as_str)
+        self.pool.get_or_init(build).as_deref().map_err(String::as_str)
     }
 
     fn url(&self, request: &Request) -> Result<Url, String> {
@@ -180,13 +209,17 @@ impl<A: Data + Send> Service for Http<A> {
         self.is_read_only
     }
 
+    fn connections(&self) -> Option<&Semaphore> {
+        self.pool().ok().map(Pool::permits)
+    }
+
     fn may_mean_busy(&self, answer: &Self::Answer) -> bool {
         answer.as_ref().is_err_and(|refusal| refusal.status == StatusCode::CONFLICT)
     }
 
     fn warm_up(&self) {
         // Loading the system's certificates takes a while. If it fails, each call says so.
-        let _ = self.client();
+        let _ = self.pool();
     }
 }
 
@@ -194,8 +227,8 @@ impl<A: Data + Send> Http<A> {
     /// Sends one request. It also gives the body's length if that seems cut off, and only the connection's end has ended it.
     async fn exchange(&self, request: &Request, id: CallId) -> Result<(Result<A, Refusal>, Option<usize>), Error> {
         let outgoing = match (self.url(request), request.body.clone().transpose()) {
-            (Ok(url), Ok(None)) => self.client()?.get(url),
-            (Ok(url), Ok(Some(body))) => self.client()?.post(url).header(CONTENT_TYPE, JSON).body(body.text),
+            (Ok(url), Ok(None)) => self.pool()?.client.get(url),
+            (Ok(url), Ok(Some(body))) => self.pool()?.client.post(url).header(CONTENT_TYPE, JSON).body(body.text),
             (Err(reason), _) | (_, Err(reason)) => return Ok((Err(Refusal { status: 0, reason }), None)),
         };
         let mut response = outgoing.header("idempotency-key", id.to_string()).send().await.map_err(describe)?;

@@ -50,6 +50,10 @@ impl Handles {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.addresses.len()
+    }
+
     pub fn end_step(&mut self) {
         self.first = self.first.wrapping_add(self.addresses.len() as u32);
         self.addresses.clear();

@@ -268,6 +268,11 @@ impl State {
         self.relocate(address, Area::Scratch, body_bytes + body_bytes / 4 + SCRATCH_ROOM_BYTES)
     }
 
+    /// How many rows the present step has resolved. None of them can leave memory until it ends.
+    pub fn rows_in_step(&self) -> usize {
+        self.cache.handles.count()
+    }
+
     /// Ends the life of all handles. Rows can be evicted and swept only between steps.
     pub fn end_step(&mut self) {
         if !std::mem::take(&mut self.is_in_step) {

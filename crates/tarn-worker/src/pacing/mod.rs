@@ -1,5 +1,6 @@
 //! When a worker's rounds start, which of them take steps, and which write to its links.
 
+mod fixed_cost;
 mod pacer;
 pub(crate) mod step_budget;
 mod trickle;

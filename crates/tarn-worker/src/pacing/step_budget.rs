@@ -3,7 +3,11 @@
 //! The cost of a byte or a timer depends on the job, and a thousandfold on whether state is in memory or a stage calls
 //! something slow. So it is measured at each step. As in TCP, a budget falls at once, at most doubles, and lapses if it
 //! is not used: that a few records a second were quick says little about the next ten thousand.
+//!
+//! A budget stays small only while a larger step would be slower. So the [part of a step's time](FixedCost) that taking
+//! less would not save is measured too, and a step may spend as much again on its input.
 
+use super::fixed_cost::FixedCost;
 use std::time::{Duration, Instant};
 
 /// A step should take about this long at most, since the worker's links and other tasks wait for it.
@@ -31,6 +35,7 @@ pub(crate) struct Budget {
     bytes: Allowance,
     timers: Allowance,
     step_time: Duration,
+    fixed_cost: FixedCost,
 }
 
 struct Allowance {
@@ -50,6 +55,7 @@ impl Budget {
             bytes: allowance(FIRST_BYTES, most_bytes, 16 << 10),
             timers: allowance(FIRST_TIMERS, STEP_TIMERS_MAX, STEP_TIMERS_MAX),
             step_time: ROUND_TIME / primaries_per_worker.max(PRIMARIES_AT_FULL_STEP),
+            fixed_cost: FixedCost::default(),
         }
     }
 
@@ -71,8 +77,13 @@ impl Budget {
     /// Learns from a step that began at `started`. Returns whether it took about all the input that it was allowed.
     pub fn note(&mut self, started: Instant, took: Duration, bytes: usize, timers: usize) -> bool {
         let was_full = bytes >= self.bytes(started).min(self.bytes.affordable * 3 / 4).max(1);
-        self.bytes.note(started, took, self.step_time, bytes);
-        self.timers.note(started, took, STEP_TIME, timers);
+        let (fixed, wants_probe) = self.fixed_cost.note(took, [bytes, timers], STEP_TIME);
+        self.bytes.note(started, took - fixed, self.step_time.max(fixed), bytes);
+        self.timers.note(started, took - fixed, STEP_TIME.max(fixed), timers);
+        if wants_probe {
+            self.bytes.allow(2 * bytes);
+            self.timers.allow(2 * timers);
+        }
         was_full
     }
 }
@@ -80,6 +91,10 @@ impl Budget {
 impl Allowance {
     fn at(&self, now: Instant) -> usize {
         self.affordable.min(self.first + (BURST_FACTOR * self.peak_at(now)) as usize)
+    }
+
+    fn allow(&mut self, count: usize) {
+        self.affordable = self.affordable.max(count).min(self.most);
     }
 
     fn peak_at(&self, now: Instant) -> f64 {
@@ -96,7 +111,7 @@ impl Allowance {
             // A shortened step's time may be mostly its fixed cost, which taking less would not lower.
             fits_in(allowed).max(fits_in(STEP_TIME).min(self.first)).clamp(1, self.affordable)
         } else {
-            fits_in(allowed).min(self.affordable * 2).max(self.affordable).min(self.most)
+            fits_in(allowed).min(self.affordable.max(taken) * 2).max(self.affordable).min(self.most)
         };
     }
 }
@@ -123,6 +138,46 @@ mod tests {
         assert_eq!((budget.bytes(now), budget.part_bytes(now, 80_000)), (1, Some(1)));
         (0..20).for_each(|_| _ = budget.note(now, MS / 10, budget.bytes(now).max(20), 0));
         assert_eq!((budget.bytes(now), budget.part_bytes(now, 80_000)), (STEP_BYTES_MAX, None));
+    }
+
+    const RECORD_BYTES: usize = 20;
+
+    /// The records of each of 300 steps on a backlog. A step takes `fixed`, give or take a tenth, and `each` for a record.
+    fn steps(budget: &mut Budget, now: &mut Instant, fixed: Duration, each: Duration) -> Vec<u32> {
+        let mut random = fastrand::Rng::with_seed(1);
+        let step = |_| {
+            let records = budget.bytes(*now).div_ceil(RECORD_BYTES);
+            let took = fixed.mul_f64(0.9 + 0.2 * random.f64()) + each * records as u32;
+            budget.note(*now, took, records * RECORD_BYTES, 0);
+            *now += took;
+            records as u32
+        };
+        (0..300).map(step).collect()
+    }
+
+    #[test]
+    fn a_step_shrinks_only_while_that_makes_it_quicker() {
+        let costs_us = [(0, 50_000), (0, 10), (6000, 10), (10_000, 2), (20_000, 100), (80_000, 10), (20_000, 50_000)];
+        let costs = costs_us.map(|(fixed, each)| (Duration::from_micros(fixed), Duration::from_micros(each)));
+        for (before, (fixed, each)) in costs.into_iter().flat_map(|before| costs.map(|after| (before, after))) {
+            let mut now = Instant::now();
+            let mut budget = at_full_speed(now);
+            steps(&mut budget, &mut now, before.0, before.1);
+            let settled = &steps(&mut budget, &mut now, fixed, each)[50..];
+            let mean = each * settled.iter().sum::<u32>() / settled.len() as u32;
+            let story = format!("{fixed:?} and {each:?} for each, after {before:?}: {settled:?}");
+            assert!(mean >= fixed / 2, "{story}");
+            assert!(mean <= 2 * STEP_TIME.max(fixed).max(each), "{story}");
+        }
+    }
+
+    #[test]
+    fn slow_records_are_taken_singly_but_for_a_rare_pair() {
+        let mut now = Instant::now();
+        let mut budget = Budget::new(now, false, 1);
+        let settled = &steps(&mut budget, &mut now, Duration::ZERO, 50 * MS)[1..];
+        assert_eq!(settled.iter().max(), Some(&2));
+        assert!(settled.iter().filter(|records| **records == 2).count() <= settled.len() / 8);
     }
 
     #[test]

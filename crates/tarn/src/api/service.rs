@@ -38,6 +38,12 @@ pub trait Service: Send + Sync + 'static {
         IdUse::ByRequest
     }
 
+    /// One permit for each call that the whole process may have under way, if each takes one of its open files.
+    #[doc(hidden)]
+    fn connections(&self) -> Option<&tokio::sync::Semaphore> {
+        None
+    }
+
     /// Whether this answer may mean only that an earlier attempt with the same id is still being worked on. Where there may
     /// have been one, the call is tried again, and this answer counts only if it still comes a whole timeout after that attempt.
     fn may_mean_busy(&self, _answer: &Self::Answer) -> bool {

@@ -4,7 +4,7 @@
 //! wait: each goes straight to its place among its key's versions.
 
 use super::deadlines::Deadlines;
-use super::sort::{Batch, Release, SUFFIX_BYTES, Sorter};
+use super::sort::{Batch, Release, SUFFIX_BYTES, Sorter, check_at_rest};
 use super::timeline::{Neighbours, Timeline};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
@@ -153,7 +153,7 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
         let oldest_us = |key: &[u8], watermark_us| self.versions.oldest_us(key, watermark_us);
         let count =
             self.sorter.admit_from(step, records.into_iter(), oldest_us, &self.pipes.side, &Arc::new(|_: &T| ()))?;
-        self.sorter.release(step, count, |step, Batch { peers, records }| {
+        self.sorter.release(step, count, |step, Batch { peers, records, .. }| {
             let heads = Vec::from_iter(peers.iter().map(|it| self.versions.of(step.keys.bytes(it.key)).head_name()));
             step.rows.resolve_all(&Vec::from_iter(heads.iter().map(Vec::as_slice)))?;
             let records = records.drain(..).map(|(tag, record, ())| (tag, record));
@@ -171,7 +171,8 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
                 }
                 output.push(tag, (self.join)(record, value.as_ref()));
                 Ok(())
-            })
+            })?;
+            Ok(peers.len())
         })?;
         self.versions.follow(self.sorter.deadlines.passed_us());
         self.versions.purge(step, Allowance::after_writing(step, step.output.records as usize))
@@ -193,8 +194,9 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
+        let meta = self.sorter.unmark(from.meta)?;
         let (meta, purges, horizon_us, floors, forgotten_us): Meta =
-            if from.meta.is_empty() { Default::default() } else { postcard::from_bytes(from.meta)? };
+            if meta.is_empty() { Default::default() } else { postcard::from_bytes(meta)? };
         (self.versions.horizon_us, self.versions.floors) = (horizon_us, floors);
         self.versions.forgotten_us = forgotten_us;
         self.versions.slot = from.slots.claim(from.stage)?;
@@ -203,6 +205,7 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        check_at_rest(from.meta)?;
         let (meta, purges, horizon_us, floors, forgotten_us): Meta = postcard::from_bytes(from.meta)?;
         if from.is_discarded {
             // The table is read again from its start, and its horizon must follow that.
@@ -238,7 +241,13 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let (sorter, purges) = (self.sorter.deadlines.cut(state)?, self.versions.purges.cut(state)?);
         let Versions { horizon_us, ref floors, forgotten_us, .. } = self.versions;
-        Ok(postcard::to_stdvec::<Meta>(&(&sorter, &purges, horizon_us, floors.clone(), forgotten_us))?)
+        Ok(self.sorter.mark(postcard::to_stdvec::<Meta>(&(
+            &sorter,
+            &purges,
+            horizon_us,
+            floors.clone(),
+            forgotten_us,
+        ))?))
     }
 
     fn order(&self) -> Order {

@@ -80,7 +80,12 @@ impl<F: Future, E: FnMut(u64, Option<F::Output>)> Calls<F, E> {
 
     /// Whether another call can start now, if `most` may be under way. If not, the task will be woken.
     pub fn has_room(&self, most: usize, context: &Context<'_>) -> bool {
-        self.seats.len() - self.free.len() < most && may_go_on(context)
+        self.len() < most && may_go_on(context)
+    }
+
+    /// How many are under way.
+    pub fn len(&self) -> usize {
+        self.seats.len() - self.free.len()
     }
 
     pub fn start(&mut self, number: u64, timeout: Duration, future: F) {

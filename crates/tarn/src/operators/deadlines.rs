@@ -78,16 +78,6 @@ impl Deadlines {
         Ok(due)
     }
 
-    /// Like [`advance`](Self::advance), but gives the keys of all its timers, whatever the watermark.
-    pub fn drain(&mut self, step: &mut Step<'_>) -> Result<Packed> {
-        let mut due = Packed::default();
-        self.follow(step);
-        self.timers.fire(step.rows.unwatched(), u64::MAX, usize::MAX, |key| due.push([key]))?;
-        assert!(self.timers.next_us().is_none(), "a stage that holds nothing has kept a timer");
-        step.count_timers(due.len());
-        Ok(due)
-    }
-
     /// Has it go by the watermark of its inputs alone, as a new stage does.
     pub fn forget_watermark(&mut self) {
         (self.watermark_us, self.floors) = Default::default();

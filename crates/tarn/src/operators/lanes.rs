@@ -27,8 +27,9 @@ pub(super) struct Lanes<T, A> {
     /// The place of each unanswered call's record. Numbers rise with time, so the earliest call comes first.
     unanswered: BTreeMap<u64, usize>,
     pub next_call: u64,
-    /// The sum over all places.
+    /// The sums over all places.
     size_bytes: usize,
+    answer_bytes: usize,
     /// How many records are [in a backlog](Progress::InBacklog).
     backlog_count: usize,
 }
@@ -38,8 +39,9 @@ struct Place<T, A> {
     ahead: Option<usize>,
     behind: Option<usize>,
     waiting: Waiting<T, A>,
-    /// What its record and any answer take when they are encoded.
+    /// What its record and any answer take when they are encoded, and what an answer has added to that.
     size_bytes: usize,
+    answer_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,8 +116,8 @@ pub(super) struct Freed(usize);
 
 impl<T, A> Lanes<T, A> {
     pub fn new() -> Self {
-        let (places, backs, unanswered, next_call, size_bytes, backlog_count) = Default::default();
-        Lanes { places, backs, unanswered, next_call, size_bytes, backlog_count }
+        let (places, backs, unanswered, next_call, size_bytes, answer_bytes, backlog_count) = Default::default();
+        Lanes { places, backs, unanswered, next_call, size_bytes, answer_bytes, backlog_count }
     }
 
     pub fn waiting_count(&self) -> usize {
@@ -124,6 +126,10 @@ impl<T, A> Lanes<T, A> {
 
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    pub fn answer_bytes(&self) -> usize {
+        self.answer_bytes
     }
 
     #[inline]
@@ -140,7 +146,7 @@ impl<T, A> Lanes<T, A> {
         self.backlog_count += usize::from(waiting.progress.backlog_us().is_some());
         let ahead = self.backs.insert(KeyBytes::from_slice(&key), place);
         ahead.into_iter().for_each(|ahead| self.places[ahead].behind = Some(place));
-        self.places.insert(Place { key, ahead, behind: None, waiting, size_bytes });
+        self.places.insert(Place { key, ahead, behind: None, waiting, size_bytes, answer_bytes: 0 });
         self.size_bytes += size_bytes;
     }
 
@@ -212,8 +218,9 @@ impl<T, A> Lanes<T, A> {
         self.backlog_count -= usize::from(backlog_us.is_some());
         if own.ahead.is_some() {
             let answer_bytes = encoded_bytes(&own.waiting.progress);
-            own.size_bytes += answer_bytes;
+            (own.size_bytes, own.answer_bytes) = (own.size_bytes + answer_bytes, answer_bytes);
             self.size_bytes += answer_bytes;
+            self.answer_bytes += answer_bytes;
             return Ok((since_us, Some(request)));
         }
         while let Place { key, behind, waiting: waiting @ Waiting { progress: Progress::Done(_), .. }, .. } =
@@ -232,7 +239,8 @@ impl<T, A> Lanes<T, A> {
 
     #[inline]
     pub fn take(&mut self, Freed(place): Freed) -> (Ending<A>, T) {
-        let Place { waiting, size_bytes, .. } = self.places.remove(place);
+        let Place { waiting, size_bytes, answer_bytes, .. } = self.places.remove(place);
+        self.answer_bytes -= answer_bytes;
         self.size_bytes -= size_bytes;
         match waiting {
             Waiting { record, progress: Progress::Done(ending), .. } => (ending, record),

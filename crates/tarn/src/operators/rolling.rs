@@ -2,9 +2,9 @@
 //!
 //! Each value has a row, under the key and its number. The key's head row has an accumulator for each range, and says
 //! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
-//! ever scanned.
+//! ever scanned. If more values leave a range than one step can retract, the key's next records stay in the sort meanwhile.
 
-use super::sort::{Batch, Peers, Release, SUFFIX_BYTES, Sorter, Suffix, damaged, row_key, row_of};
+use super::sort::{Batch, Pass, Peers, Release, SUFFIX_BYTES, Sorter, Suffix, check_at_rest, damaged, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
 use super::{Bequest, KeyCheck, Operator, Order, Pipes, Restore};
@@ -32,6 +32,9 @@ const HEAD: Suffix = (u64::MAX, 0);
 /// A larger head costs more to decode once again than guessing its rows would save.
 const GUESSED_HEAD_BYTES_MAX: usize = 512;
 
+/// A step may retract this many values, and twice as many as it adds, so that retracting keeps up.
+const STEP_RETRACTIONS: usize = 8192;
+
 /// No record has so many peers.
 fn value_suffix(number: u64) -> Suffix {
     (number, u32::MAX)
@@ -57,6 +60,8 @@ struct Queues<V, A> {
     ranges_us: Vec<u64>,
     /// One timer for each key that has a head, so that its rows go even if it never comes again.
     purges: Timers,
+    /// How many more values this step may retract.
+    retractions: usize,
     buffer: Vec<u8>,
     row_keys: Packed,
     types: PhantomData<(V, A)>,
@@ -95,9 +100,9 @@ impl<T: Data + Timed, V: Data, A, F> RollingAggregates<T, V, A, F> {
         release: Release,
         wiring: &Wiring<'_>,
     ) -> Self {
-        let (slot, purges, buffer, row_keys, types) = Default::default();
-        let queues = Queues { slot, ranges_us, purges, buffer, row_keys, types };
-        RollingAggregates { pipes, value_of, sorter: Sorter::new(wiring, release), queues }
+        let (slot, purges, retractions, buffer, row_keys, types) = Default::default();
+        let queues = Queues { slot, ranges_us, purges, retractions, buffer, row_keys, types };
+        RollingAggregates { pipes, value_of, sorter: Sorter::new(wiring, release).tallying(), queues }
     }
 }
 
@@ -137,6 +142,7 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
     }
 
     /// Adds the values of some peers, and gives the aggregates as of their time. `row` is that of their key's head.
+    /// It adds none, and gives none, if the step cannot retract all that it must first.
     fn add<T>(
         &mut self,
         rows: &mut Rows<'_>,
@@ -144,12 +150,15 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
         key: &[u8],
         time_us: u64,
         records: &[(Tag, T, V)],
-    ) -> Result<Vec<A>> {
+    ) -> Result<Option<Vec<A>>> {
         let mut head = self.head_in(rows, row)?.unwrap_or_else(|| {
             self.purges.set(self.expiry_us(time_us), key);
             Head { first: 0, next: 0, newest_us: 0, frames: self.ranges_us.iter().map(|_| Frame::empty(0)).collect() }
         });
-        self.retract(rows, key, &mut head, time_us)?;
+        self.retractions += 2 * records.len() * self.ranges_us.len();
+        if !self.retract(rows, key, &mut head, time_us)? {
+            return self.write(rows, row, &head).map(|()| None);
+        }
         for (.., value) in records {
             head.frames.iter_mut().for_each(|frame| frame.accumulator.add(value));
             let value_row = row_of(rows, key, value_suffix(head.next))?;
@@ -164,11 +173,11 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
         // Collecting in place would shrink the frames' memory, which costs more than new memory does.
         let mut aggregates = Vec::with_capacity(head.frames.len());
         aggregates.extend(head.frames.into_iter().map(|frame| frame.accumulator));
-        Ok(aggregates)
+        Ok(Some(aggregates))
     }
 
-    /// Takes out of each frame what is out of its range at `now_us`.
-    fn retract(&self, rows: &mut Rows<'_>, key: &[u8], head: &mut Head<A>, now_us: u64) -> Result<()> {
+    /// Takes out of each frame what is out of its range at `now_us`. Gives whether the step could take all of it.
+    fn retract(&mut self, rows: &mut Rows<'_>, key: &[u8], head: &mut Head<A>, now_us: u64) -> Result<bool> {
         for (frame, range_us) in head.frames.iter_mut().zip(&self.ranges_us) {
             let from_us = now_us.saturating_sub(*range_us);
             if head.newest_us < from_us {
@@ -180,12 +189,14 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
                 let (time_us, value): (u64, V) = decode(rows.get(row, self.slot).ok_or_else(damaged)?)?;
                 frame.oldest_us = time_us;
                 if time_us < from_us {
+                    let Some(left) = self.retractions.checked_sub(1) else { return Ok(false) };
+                    self.retractions = left;
                     frame.accumulator.retract(&value);
                     frame.start += 1;
                 }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Removes the rows of values that are in no frame, while it `may`. Gives whether any such are left.
@@ -241,12 +252,21 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.value_of)?;
         let mut released_count = 0;
-        self.sorter.release(step, count, |step, Batch { peers, records }| {
+        if !step.is_in_later_round() {
+            self.queues.retractions = STEP_RETRACTIONS;
+        }
+        self.sorter.release(step, count, |step, Batch { peers, records, pass, .. }| {
             let (head_rows, mut records) =
                 (self.queues.find_heads(&mut step.rows, step.keys, peers)?, records.drain(..));
-            for (&Peers { key, time_us, count }, row) in peers.iter().zip(head_rows) {
+            for (index, (&Peers { key, time_us, count }, row)) in peers.iter().zip(head_rows).enumerate() {
                 let (key, own) = (step.keys.bytes(key), &records.as_slice()[..count]);
-                let aggregates = self.queues.add(&mut step.rows, row, key, time_us, own)?;
+                let added = if *pass == Pass::Leave { &[] } else { own };
+                let Some(aggregates) = self.queues.add(&mut step.rows, row, key, time_us, added)? else {
+                    return Ok(index);
+                };
+                if *pass == Pass::Tally {
+                    continue;
+                }
                 for (aggregates, (tag, record, _)) in std::iter::repeat_n(aggregates, count).zip(&mut records) {
                     catch(|| self.pipes.output.emit(step, tag, &mut Held::new(Rolling { record, aggregates })))
                         .map_err(|fault| step.stop_at(fault))?;
@@ -255,7 +275,7 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
                 step.rows.end_undo();
                 released_count += count;
             }
-            Ok(())
+            Ok(peers.len())
         })?;
         let allowance = Allowance::after_writing(step, released_count);
         self.queues.purge(step, self.sorter.deadlines.passed_us(), allowance)
@@ -277,13 +297,15 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let (meta, purges) = if from.meta.is_empty() { Default::default() } else { postcard::from_bytes(from.meta)? };
+        let meta = self.sorter.unmark(from.meta)?;
+        let (meta, purges) = if meta.is_empty() { Default::default() } else { postcard::from_bytes(meta)? };
         self.queues.slot = from.slots.claim(from.stage)?;
         self.queues.purges = Timers::restore(self.queues.slot, Purpose::Purges, purges)?;
         self.sorter.restore(Restore { meta, ..from })
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        check_at_rest(from.meta)?;
         let (meta, purges) = postcard::from_bytes(from.meta)?;
         if !from.is_discarded {
             let purges = Timers::restore(from.former_slot, Purpose::Purges, purges)?;
@@ -312,7 +334,8 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        Ok(postcard::to_stdvec(&(self.sorter.deadlines.cut(state)?, self.queues.purges.cut(state)?))?)
+        let parts = (self.sorter.deadlines.cut(state)?, self.queues.purges.cut(state)?);
+        Ok(self.sorter.mark(postcard::to_stdvec(&parts)?))
     }
 
     fn order(&self) -> Order {

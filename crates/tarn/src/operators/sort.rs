@@ -4,8 +4,15 @@
 //! many can go to disk. One timer releases them together, once the watermark has passed their time.
 //!
 //! Records are stored and released in batches, so that the waits for their rows overlap.
+//!
+//! A step releases only so many records. More peers than it can take [leave in slices](slices), and a stage may also need
+//! several steps to get ready for some. The sorter is then *midway*: its task takes no input and is not at rest, and each
+//! step goes on with that instant, whatever its budget or its watermark.
+
+mod slices;
 
 use super::deadlines::Deadlines;
+use super::timers::STEP_TIMERS_MAX;
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, KeyCheck, Operator, Order, Pipes, Restore};
 use crate::api::time::{AHEAD_MAX, Timed, micros, time_of};
@@ -22,7 +29,9 @@ use crate::step::{KeyId, Step};
 use crate::task::editing::Editing;
 use either::Either;
 use serde::{Deserialize, Serialize};
+use slices::{Cursor, MOVED_FIRST, SLICE_RECORDS};
 use smallvec::SmallVec;
+use std::cmp::Ordering;
 use std::sync::Arc;
 use tarn_state::{Row, State};
 
@@ -33,6 +42,20 @@ pub(crate) const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 
 /// How many sets of peers are released at a time. Their rows and records fit in the processor's cache.
 const BATCH_PEERS: usize = 96;
+
+/// Starts the meta of a stage whose sorter is midway. No other meta starts so.
+const MIDWAY: &[u8] = b"\x80\0midway";
+
+/// Whether this is the meta of such a stage.
+pub(crate) fn is_midway(meta: &[u8]) -> bool {
+    meta.starts_with(MIDWAY)
+}
+
+/// A stop and a savepoint wait until no sorter is midway.
+pub(super) fn check_at_rest(meta: &[u8]) -> Result<()> {
+    let why = "it was still releasing the records of one time; let the job go on as it was, and stop it again";
+    if is_midway(meta) { Err(Fault::new(why)) } else { Ok(()) }
+}
 
 #[inline]
 pub(super) fn row_key(key: &[u8], (major, minor): Suffix) -> SmallVec<[u8; 64]> {
@@ -61,6 +84,12 @@ pub(super) struct Sorter<T, E> {
     pub slot: u8,
     pub deadlines: Deadlines,
     release: Release,
+    /// Comes before the contents in the order of peers.
+    tie_break: fn(&E, &E) -> Ordering,
+    /// Whether its stage must see all of a key's peers before any can leave.
+    tallies: bool,
+    /// While it is midway, the time through which its timers must fire.
+    midway_us: Option<u64>,
     /// Only if its own records reach a stage that goes by it. A task has one mark, for all its branches.
     holds_read_mark: bool,
     batch: Batch<T, E>,
@@ -75,7 +104,8 @@ pub(crate) enum Release {
     ByContents,
     /// At the same time, in the order in which they came.
     AsTheyCame,
-    /// By their contents, in the step in which they come. They must come from a sort, which keeps peers together.
+    /// By their contents, in the step in which they come. They must come from a sort, which keeps peers together unless
+    /// it is midway. Only then, or while this one is midway too, do any wait.
     AtOnce,
 }
 
@@ -84,6 +114,55 @@ pub(super) struct Batch<T, E> {
     pub peers: Vec<Peers>,
     /// Those of each set of peers in turn.
     pub records: Vec<(Tag, T, E)>,
+    pub pass: Pass,
+    /// The rows of its records, in any order within each set.
+    rows: Vec<Row>,
+}
+
+/// What a stage is to do with a batch.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pass {
+    /// All of its work.
+    Whole,
+    /// Only take the records into account. They are a slice of their peers, and will come again.
+    Tally,
+    /// Only let them leave.
+    Leave,
+}
+
+impl<T, E> Batch<T, E> {
+    fn clear(&mut self) {
+        self.peers.clear();
+        self.records.clear();
+        self.records.shrink_to(2 * BATCH_PEERS);
+        self.rows.clear();
+        self.rows.shrink_to(2 * BATCH_PEERS);
+    }
+}
+
+/// Is given a batch, and says for how many of its sets of peers it was ready. The others will come again.
+pub(super) trait Released<T, E>: FnMut(&mut Step<'_>, &mut Batch<T, E>) -> Result<usize> {}
+
+impl<T, E, F: FnMut(&mut Step<'_>, &mut Batch<T, E>) -> Result<usize>> Released<T, E> for F {}
+
+/// A waiting record, with its place among its peers.
+struct Peer<T, E> {
+    record: T,
+    extracted: E,
+    contents: Either<Vec<u8>, u64>,
+    lineage: Lineage,
+    tie_break: fn(&E, &E) -> Ordering,
+}
+
+impl<T, E> Peer<T, E> {
+    fn order(&self, other: &Self) -> Ordering {
+        let by_contents = || (&self.contents, self.lineage.0).cmp(&(&other.contents, other.lineage.0));
+        (self.tie_break)(&self.extracted, &other.extracted).then_with(by_contents)
+    }
+
+    fn leave(self, key: KeyId) -> (Tag, T, E) {
+        (Tag { rank: Rank::FIRST, key, lineage: self.lineage }, self.record, self.extracted)
+    }
 }
 
 /// One key's records of one time.
@@ -107,16 +186,24 @@ type Header = (u32, Lineage);
 
 impl<T: Data + Timed, E: Data> Sorter<T, E> {
     pub fn new(wiring: &Wiring<'_>, release: Release) -> Self {
-        let batch = Batch { peers: Vec::new(), records: Vec::new() };
+        let batch = Batch { peers: Vec::new(), records: Vec::new(), pass: Pass::Whole, rows: Vec::new() };
         let holds_read_mark = wiring.destinations.iter().any(|port| wiring.graph.ports.leads_to_mark_reader(*port));
         Sorter {
             slot: 0,
             deadlines: Deadlines::default(),
             release,
+            tie_break: |_, _| Ordering::Equal,
+            tallies: false,
+            midway_us: None,
             holds_read_mark,
             batch,
             row_keys: Packed::default(),
         }
+    }
+
+    /// Has its stage [tally](Pass::Tally) all of a key's peers before the first leaves.
+    pub fn tallying(self) -> Self {
+        Sorter { tallies: true, ..self }
     }
 
     /// Stores the step's records, and gives how many there were.
@@ -177,6 +264,9 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
     /// `row` is that of the first of the record's peers, and `timer` is their key and time.
     fn store(&mut self, rows: &mut Rows<'_>, mut row: Row, timer: &[u8], value: &[u8]) -> Result<()> {
         let (key, time_us) = key_and_time(timer)?;
+        if let Some(cursor) = rows.get(row, self.slot).map(Cursor::read).transpose()?.flatten() {
+            return self.store_behind(rows, (row, cursor), timer, value);
+        }
         match rows.get(row, self.slot).map(postcard::take_from_bytes::<Header>).transpose()? {
             None => self.deadlines.timers.set(time_us + 1, timer),
             Some(((count, lineage), record)) => {
@@ -190,29 +280,100 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         Ok(())
     }
 
-    /// Follows the watermark, and gives `released` the peers that it has passed, earliest first.
+    /// Follows the watermark, and gives `released` the peers that it has passed, earliest first. Each record counts as a timer.
     pub fn release(
         &mut self,
         step: &mut Step<'_>,
         admitted_count: usize,
-        mut released: impl FnMut(&mut Step<'_>, &mut Batch<T, E>) -> Result<()>,
+        mut released: impl Released<T, E>,
     ) -> Result<()> {
-        let due = match self.release {
-            // Only a stage that waited for the watermark, as it did up to stored format 28, has records from earlier steps.
-            Release::AtOnce if admitted_count > 0 || step.timers_max(0) > 0 => self.deadlines.drain(step)?,
-            _ => self.deadlines.advance(step, admitted_count)?,
-        };
-        for timers in due.slices().chunks(BATCH_PEERS) {
-            self.row_keys.clear();
-            timers.iter().for_each(|timer| self.row_keys.push([timer, &0u32.to_be_bytes()]));
-            let firsts = step.rows.resolve_all(&self.row_keys.slices())?.to_vec();
-            firsts.into_iter().zip(timers).try_for_each(|(first, timer)| self.take(step, first, timer))?;
-            released(step, &mut self.batch)?;
-            self.batch.peers.clear();
-            self.batch.records.clear();
-            self.batch.records.shrink_to(2 * BATCH_PEERS);
+        self.deadlines.follow(step);
+        let ((until_us, most), mut spent, mut due) = (self.reach(step, admitted_count), 0, Packed::default());
+        while spent < most {
+            due.clear();
+            let count = BATCH_PEERS.min(most - spent);
+            self.deadlines.timers.fire(step.rows.unwatched(), until_us, count, |timer| due.push([timer]))?;
+            if due.len() == 0 || !self.release_due(step, &due.slices(), (&mut spent, most), &mut released)? {
+                break;
+            }
         }
+        step.count_timers(spent);
+        let next_us = self.deadlines.timers.next_us();
+        if self.release == Release::AtOnce && most > 0 {
+            self.midway_us = Some(u64::MAX);
+        }
+        self.midway_us.take_if(|midway_us| next_us.is_none_or(|next_us| next_us > *midway_us));
+        if self.midway_us.is_some() {
+            step.unfinished_us = next_us.map(|due_us| due_us - 1).into_iter().chain(step.unfinished_us).min();
+        }
+        self.deadlines.wait_or_hold_back(step, self.release != Release::AtOnce);
         if step.watermark.read_us > 0 { self.hold_read_mark(step) } else { Ok(()) }
+    }
+
+    /// The time through which its timers may fire in this round, and how many records may leave.
+    fn reach(&self, step: &Step<'_>, admitted_count: usize) -> (u64, usize) {
+        let most = step.timers_max(admitted_count);
+        if self.release == Release::AtOnce {
+            // If it is not midway, it has records from earlier steps only if it waited for the watermark, as it did up to
+            // stored format 28.
+            let may_release = admitted_count > 0 || most > 0 || self.midway_us.is_some();
+            let most = if may_release { admitted_count + STEP_TIMERS_MAX } else { 0 };
+            return (step.unfinished_us.unwrap_or(u64::MAX), most);
+        }
+        match self.midway_us {
+            Some(midway_us) => (midway_us, most.max(BATCH_PEERS)),
+            None => (self.deadlines.round_end_us(step).unwrap_or(step.watermark.time_us), most),
+        }
+    }
+
+    /// Releases the peers of timers that have fired, and sets again those of any that must wait. Gives whether more may follow.
+    fn release_due(
+        &mut self,
+        step: &mut Step<'_>,
+        timers: &[&[u8]],
+        (spent, most): (&mut usize, usize),
+        released: &mut impl Released<T, E>,
+    ) -> Result<bool> {
+        self.row_keys.clear();
+        timers.iter().for_each(|timer| self.row_keys.push([timer, &0u32.to_be_bytes()]));
+        let firsts = step.rows.resolve_all(&self.row_keys.slices())?.to_vec();
+        let (mut done, mut is_stuck) = (0, false);
+        while done < timers.len() && !is_stuck && *spent < most + SLICE_RECORDS as usize {
+            for (first, timer) in firsts.iter().zip(timers).skip(done) {
+                if self.batch.records.len() >= SLICE_RECORDS as usize || !self.take(step, *first, timer)? {
+                    break;
+                }
+            }
+            let taken = self.batch.peers.len().max(1);
+            let finished = if self.batch.peers.is_empty() {
+                *spent += SLICE_RECORDS as usize;
+                usize::from(self.release_slice(step, firsts[done], timers[done], released)?)
+            } else {
+                *spent += self.batch.records.len();
+                self.hand_over(step, Pass::Whole, released)?
+            };
+            (done, is_stuck) = (done + finished, finished < taken);
+        }
+        for (index, timer) in timers[done..].iter().enumerate() {
+            let due_us = key_and_time(timer)?.1 + 1;
+            self.midway_us = self.midway_us.max((is_stuck && index == 0).then_some(due_us));
+            self.deadlines.timers.set(due_us, timer);
+        }
+        Ok(done == timers.len())
+    }
+
+    /// Gives the stage the batch, and removes the rows of what has left. Gives for how many sets of peers it was ready.
+    fn hand_over(&mut self, step: &mut Step<'_>, pass: Pass, released: &mut impl Released<T, E>) -> Result<usize> {
+        self.batch.pass = pass;
+        let ready = released(step, &mut self.batch)?;
+        // Or else these writes would be noted as those of a later stage's last record.
+        step.rows.end_undo();
+        if pass != Pass::Tally {
+            let count = self.batch.peers[..ready].iter().map(|peers| peers.count).sum();
+            self.batch.rows[..count].iter().for_each(|row| step.rows.put(*row, self.slot, None));
+        }
+        self.batch.clear();
+        Ok(ready)
     }
 
     /// Lets a [read mark](tarn_protocol::Watermark::read_us) pass only once the records that came before it have left.
@@ -233,35 +394,55 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         Ok(())
     }
 
-    /// Moves one set of peers from their rows to the batch.
-    fn take(&mut self, step: &mut Step<'_>, first: Row, timer: &[u8]) -> Result<()> {
+    /// Adds one set of peers to the batch, unless they are so many that they must leave in slices.
+    fn take(&mut self, step: &mut Step<'_>, first: Row, timer: &[u8]) -> Result<bool> {
         let (key, time_us) = key_and_time(timer)?;
-        let key_id = step.keys.add_timed(key, time_us);
-        let (mut unsorted, mut number, mut count) = (Vec::new(), 0, 1);
-        while number < count {
-            let row = if number == 0 { first } else { row_of(&mut step.rows, key, (time_us, number))? };
-            let value = step.rows.get(row, self.slot).ok_or_else(damaged)?;
-            let ((noted_count, lineage), encoded) = postcard::take_from_bytes::<Header>(value)?;
-            (number, count) = (number + 1, count.max(noted_count));
-            let (decoded, tag): ((T, E), _) = (decode(encoded)?, Tag { rank: Rank::FIRST, key: key_id, lineage });
-            if count == 1 || self.release == Release::AsTheyCame {
-                self.batch.records.push((tag, decoded.0, decoded.1));
-            } else {
-                let print = fingerprint::of(&decoded, Tolerance::Sent);
-                let contents =
-                    if print.has_unordered { Either::Right(print.hash) } else { Either::Left(encoded.to_vec()) };
-                unsorted.push(((contents, lineage.0), (tag, decoded.0, decoded.1)));
-            }
-            step.rows.put(row, self.slot, None);
+        let value = step.rows.get(first, self.slot).ok_or_else(damaged)?;
+        let (count, _) = postcard::take_from_bytes::<u32>(value)?;
+        if !(1..=SLICE_RECORDS).contains(&count) {
+            return Ok(false);
         }
-        unsorted.sort_unstable_by(|one, other| one.0.cmp(&other.0));
-        self.batch.records.extend(unsorted.into_iter().map(|(_, record)| record));
+        let key_id = step.keys.add_timed(key, time_us);
         self.batch.peers.push(Peers { key: key_id, time_us, count: count as usize });
-        Ok(())
+        if count == 1 {
+            let ((_, lineage), encoded) = postcard::take_from_bytes::<Header>(value)?;
+            let (record, extracted) = decode(encoded)?;
+            self.batch.records.push((Tag { rank: Rank::FIRST, key: key_id, lineage }, record, extracted));
+            self.batch.rows.push(first);
+            return Ok(true);
+        }
+        let mut peers = Vec::with_capacity(count as usize);
+        for number in 0..count {
+            let row = if number == 0 { first } else { row_of(&mut step.rows, key, (time_us, number))? };
+            peers.push(self.peer_in(&step.rows, row)?);
+            self.batch.rows.push(row);
+        }
+        if self.release != Release::AsTheyCame {
+            peers.sort_unstable_by(Peer::order);
+        }
+        self.batch.records.extend(peers.into_iter().map(|peer| peer.leave(key_id)));
+        Ok(true)
+    }
+
+    fn peer_in(&self, rows: &Rows<'_>, row: Row) -> Result<Peer<T, E>> {
+        let value = rows.get(row, self.slot).ok_or_else(damaged)?;
+        let ((_, lineage), encoded) = postcard::take_from_bytes::<Header>(value)?;
+        let decoded: (T, E) = decode(encoded)?;
+        let contents = match self.release {
+            Release::AsTheyCame => Either::Right(0),
+            _ => match fingerprint::of(&decoded, Tolerance::Sent) {
+                print if print.has_unordered => Either::Right(print.hash),
+                _ => Either::Left(encoded.to_vec()),
+            },
+        };
+        Ok(Peer { record: decoded.0, extracted: decoded.1, contents, lineage, tie_break: self.tie_break })
     }
 
     /// Fails if it could not read this row of a waiting record.
     pub fn check(&self, value: &[u8]) -> Result<()> {
+        if Cursor::read(value)?.is_some() {
+            return Ok(());
+        }
         Slot::check_record::<(T, E)>(postcard::take_from_bytes::<Header>(value)?.1)
     }
 
@@ -277,6 +458,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
     /// Asks for a step at once while records are due.
     pub fn next_timer_us(&self) -> Option<u64> {
         match self.release {
+            _ if self.midway_us.is_some() => Some(0),
             Release::AtOnce => self.deadlines.timers.next_us().map(|_| 0),
             _ => self.deadlines.next_timer_us(),
         }
@@ -292,12 +474,32 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         let keys = it.keys;
         let is_own = |timer: &[u8]| key_and_time(timer).is_ok_and(|(key, _)| keys.contains(key));
         for timer in self.deadlines.timers.remove(it, &is_own)? {
-            let ((key, time_us), mut number) = (key_and_time(&timer)?, 0);
-            while it.take(&row_key(key, (time_us, number)), self.slot)?.is_some() {
-                number += 1;
-            }
+            let (key, time_us) = key_and_time(&timer)?;
+            let Some(first) = it.take(&row_key(key, (time_us, 0)), self.slot)? else { continue };
+            let count = match Cursor::read(&first)? {
+                Some(cursor) => cursor.count,
+                None => postcard::take_from_bytes::<u32>(&first)?.0,
+            };
+            let mut numbers = (1..count).chain((count > SLICE_RECORDS).then_some(MOVED_FIRST));
+            numbers.try_for_each(|number| it.take(&row_key(key, (time_us, number)), self.slot).map(drop))?;
         }
         Ok(())
+    }
+
+    /// Marks its stage's whole meta, if it is midway.
+    pub fn mark(&self, meta: Vec<u8>) -> Vec<u8> {
+        match self.midway_us {
+            Some(due_us) => [MIDWAY, &due_us.to_be_bytes(), &meta].concat(),
+            None => meta,
+        }
+    }
+
+    /// Takes any such mark off.
+    pub fn unmark<'a>(&mut self, meta: &'a [u8]) -> Result<&'a [u8]> {
+        let Some(marked) = meta.strip_prefix(MIDWAY) else { return Ok(meta) };
+        let (due_us, meta) = marked.split_first_chunk().ok_or_else(damaged)?;
+        self.midway_us = Some(u64::from_be_bytes(*due_us));
+        Ok(meta)
     }
 
     pub fn restore(&mut self, from: Restore<'_>) -> Result<()> {
@@ -320,9 +522,9 @@ pub(crate) struct Sort<T, O, F> {
     sorter: Sorter<T, O>,
 }
 
-impl<T: Data + Timed, O: Data, F> Sort<T, O, F> {
+impl<T: Data + Timed, O: Data + Ord, F> Sort<T, O, F> {
     pub fn new(pipes: Pipes<T, T, T>, tie_break: Arc<F>, wiring: &Wiring<'_>) -> Self {
-        Sort { pipes, tie_break, sorter: Sorter::new(wiring, Release::ByContents) }
+        Sort { pipes, tie_break, sorter: Sorter { tie_break: O::cmp, ..Sorter::new(wiring, Release::ByContents) } }
     }
 }
 
@@ -330,12 +532,12 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.tie_break)?;
         self.sorter.release(step, count, |step, batch| {
-            for peers in batch.records.chunk_by_mut(|(one, ..), (other, ..)| one.key.index() == other.key.index()) {
-                peers.sort_by(|(.., one), (.., other)| one.cmp(other));
-            }
             let mut records = batch.records.drain(..);
-            catch(|| records.try_for_each(|(tag, record, _)| self.pipes.output.emit(step, tag, &mut Held::new(record))))
-                .map_err(|fault| step.stop_at(fault))
+            catch(|| {
+                records.try_for_each(|(tag, record, _)| self.pipes.output.emit(step, tag, &mut Held::new(record)))
+            })
+            .map_err(|fault| step.stop_at(fault))?;
+            Ok(batch.peers.len())
         })
     }
 
@@ -348,10 +550,12 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        self.sorter.restore(from)
+        let meta = self.sorter.unmark(from.meta)?;
+        self.sorter.restore(Restore { meta, ..from })
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
+        check_at_rest(from.meta)?;
         self.sorter.inherit(from)
     }
 
@@ -364,7 +568,7 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        self.sorter.deadlines.cut(state)
+        self.sorter.deadlines.cut(state).map(|meta| self.sorter.mark(meta))
     }
 
     fn order(&self) -> Order {

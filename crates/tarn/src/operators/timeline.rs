@@ -1,8 +1,10 @@
 //! One key's entries in the order of their times, for joins. Entries come at any time, and leave oldest first.
 //!
 //! They lie in pages. The newest page is the *head*, and most keys have no other. Each older page is named by its *end*,
-//! which is the time at which the next began when the two were parted, and a *directory* lists those ends. So a lookup
-//! reads one row if it is about the present, and three otherwise. Entries of one time always share a page.
+//! which is the time at which the next began when the two were parted, and a [`Directory`] lists those ends. So a lookup
+//! reads one row if it is about the present, and a few otherwise. Entries of one time always share a page.
+
+mod directory;
 
 use super::ENGINE_SLOT;
 use super::sort::damaged;
@@ -12,6 +14,7 @@ use crate::step::fault::Result;
 use crate::step::rows::Rows;
 use crate::task::editing::Editing;
 use crate::task::queryable::Inspection;
+use directory::Directory;
 use std::ops::RangeInclusive;
 use tarn_state::Row;
 
@@ -72,17 +75,13 @@ fn position(page: &[u8], time_us: u64) -> Result<usize> {
     Ok(found.transpose()?.map_or(page.len(), |it| it.at))
 }
 
-fn ends(directory: &[u8]) -> &[[u8; TIME_BYTES]] {
-    directory.as_chunks().0
-}
-
-impl Timeline<'_> {
+impl<'a> Timeline<'a> {
     pub fn head_name(self) -> Vec<u8> {
         chain_name(self.slot, self.key, &[&[self.side, HEAD]])
     }
 
-    fn directory_name(self) -> Vec<u8> {
-        chain_name(self.slot, self.key, &[&[self.side, DIRECTORY]])
+    fn directory(self) -> Directory<'a> {
+        Directory::of(self)
     }
 
     fn page_name(self, end: &[u8; TIME_BYTES]) -> Vec<u8> {
@@ -95,11 +94,7 @@ impl Timeline<'_> {
         if rows.get(head.row, ENGINE_SLOT).map_or(Ok(0), time_at)? <= time_us {
             return Ok(head);
         }
-        let directory = rows.resolve(&self.directory_name())?;
-        let ends = ends(rows.get(directory, ENGINE_SLOT).unwrap_or_default());
-        let Some(&end) = ends.get(ends.partition_point(|end| u64::from_be_bytes(*end) <= time_us)) else {
-            return Ok(head);
-        };
+        let Some(end) = self.directory().after(rows, time_us.to_be_bytes())? else { return Ok(head) };
         Ok(Page { row: rows.resolve(&self.page_name(&end))?, end_us: Some(u64::from_be_bytes(end)) })
     }
 
@@ -128,12 +123,9 @@ impl Timeline<'_> {
             return Ok(None);
         };
         let end = time_us.to_be_bytes();
-        let (lower, directory) = (rows.resolve(&self.page_name(&end))?, rows.resolve(&self.directory_name())?);
+        let lower = rows.resolve(&self.page_name(&end))?;
         rows.put(lower, ENGINE_SLOT, Some(&page[..at]));
-        let old = rows.get(directory, ENGINE_SLOT).unwrap_or_default();
-        let (earlier, later) = old.split_at(ends(old).partition_point(|other| *other < end) * TIME_BYTES);
-        let new = [earlier, &end, later].concat();
-        rows.put(directory, ENGINE_SLOT, Some(&new));
+        self.directory().insert(rows, end)?;
         Ok(Some([&end, &page[at..]].concat()))
     }
 
@@ -193,10 +185,7 @@ impl Timeline<'_> {
             if end_us.is_none() {
                 return Ok(());
             }
-            let directory = rows.resolve(&self.directory_name())?;
-            let rest =
-                rows.get(directory, ENGINE_SLOT).and_then(|it| it.get(TIME_BYTES..)).ok_or_else(damaged)?.to_vec();
-            rows.put(directory, ENGINE_SLOT, (!rest.is_empty()).then_some(&rest));
+            self.directory().remove_first(rows)?;
         }
     }
 
@@ -206,16 +195,16 @@ impl Timeline<'_> {
     }
 
     pub fn erase(self, it: &mut Editing<'_>) -> Result<()> {
-        let directory = it.take(&self.directory_name(), ENGINE_SLOT)?.unwrap_or_default();
-        let mut names = ends(&directory).iter().map(|end| self.page_name(end)).chain([self.head_name()]);
+        let ends = self.directory().all(&mut |name| it.take(name, ENGINE_SLOT))?;
+        let mut names = ends.iter().map(|end| self.page_name(end)).chain([self.head_name()]);
         names.try_for_each(|name| it.take(&name, ENGINE_SLOT).map(drop))
     }
 
     /// What `read` makes of the oldest entries of the key that is asked for, and of one more than may be shown.
     pub fn show<E>(it: &mut Inspection<'_>, side: u8, read: impl Fn(u64, &[u8]) -> Result<E>) -> Result<Vec<E>> {
         let (timeline, mut shown) = (Timeline { slot: it.slot, key: it.key, side }, Vec::new());
-        let directory = it.engine_row(&timeline.directory_name())?.unwrap_or_default();
-        for name in ends(&directory).iter().map(|end| timeline.page_name(end)).chain([timeline.head_name()]) {
+        let ends = timeline.directory().all(&mut |name| it.engine_row(name))?;
+        for name in ends.iter().map(|end| timeline.page_name(end)).chain([timeline.head_name()]) {
             if shown.len() > it.limit {
                 break;
             }
@@ -229,7 +218,7 @@ impl Timeline<'_> {
     /// Shows `check` the side and each entry of any of a timeline's rows.
     pub fn check(row_key: &[u8], row: &[u8], check: impl Fn(u8, &[u8]) -> Result<()>) -> Result<()> {
         match chain::label_of(row_key) {
-            Some(([_, DIRECTORY], _)) => Ok(()),
+            Some(([_, DIRECTORY, ..], _)) => Ok(()),
             Some(([side, ..], _)) => entries(row).try_for_each(|it| check(*side, it?.entry)),
             _ => Err(damaged()),
         }

@@ -237,9 +237,11 @@ pub fn note_waiting_lookups(plan: &mut Plan, meta: &[u8]) -> anyhow::Result<bool
     Ok(!parts.is_empty())
 }
 
-/// Whether the task with this meta holds records of a backlog, which are still in flight.
+/// Whether the task with this meta holds records of a backlog, or has released only some of one time. Those are in flight.
 pub fn holds_backlog(meta: &[u8]) -> anyhow::Result<bool> {
-    Ok(postcard::from_bytes::<Meta>(meta)?.parts.contains_key(crate::backlog::lanes::META_PART))
+    let parts = postcard::from_bytes::<Meta>(meta)?.parts;
+    let is_midway = parts.values().any(|part| crate::operators::sort::is_midway(part));
+    Ok(is_midway || parts.contains_key(crate::backlog::lanes::META_PART))
 }
 
 /// A vertex, and each that its records may reach.

@@ -85,6 +85,8 @@ pub(crate) struct Task {
     idle_lags: IdleLags,
     /// After a reshaping, see [`awaited_turn`](tarn_plan::program::Timekeeping::awaited_turn).
     awaited_turn: u8,
+    /// Whether a sorter is [midway](crate::operators::sort), or was in the last step.
+    is_midway: bool,
     /// Until anything may have changed a timer. The runtime asks for it several times in each of its rounds.
     next_timer_us: OnceCell<Option<u64>>,
     keeps_lineage: bool,
@@ -200,6 +202,7 @@ impl Task {
             loading: graph.loaded_before(wiring.setting.vertex),
             idle_lags: IdleLags::of(graph, wiring.setting.vertex),
             awaited_turn: 0,
+            is_midway: false,
             next_timer_us: OnceCell::new(),
             keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letter_id(wiring.setting.vertex),
@@ -331,6 +334,7 @@ impl Stages for Task {
             randoms: &mut self.randoms,
             watermark,
             horizon_us: None,
+            unfinished_us: None,
             timers_await_loading: self.awaited_turn > 0,
             rank_offset: 0,
             station: &stations[0],
@@ -367,6 +371,7 @@ impl Stages for Task {
             key_types.watching_maps(|| self.circuit.run(&mut self.members, &mut step))
         });
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
+        self.is_midway = step.unfinished_us.is_some();
         let next_due_us = |index: &usize| self.members[*index].operator.borrow().next_event_timer_us();
         let backlog = step.input.watermark.backlog;
         let releasing = self.releases.iter().flat_map(|it| it.stations.keys());
@@ -401,6 +406,7 @@ impl Restoring for Task {
             _ => blame(self.first_stage(), || read_meta(meta))?,
         };
         self.key_types.replace(key_types);
+        self.is_midway = parts.values().any(|part| crate::operators::sort::is_midway(part));
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
             blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }

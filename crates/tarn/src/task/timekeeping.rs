@@ -52,13 +52,14 @@ impl Timekeeping for Task {
     }
 
     fn is_merging(&self) -> bool {
-        self.lanes().is_some_and(|it| !it.is_empty())
+        self.is_midway
+            || self.lanes().is_some_and(|it| !it.is_empty())
             || self.lookups().any(|lookup| lookup.backlog_us().is_some())
             || self.watermark.is_some_and(|it| it.backlog.is_under_way())
     }
 
     fn has_due_records(&self) -> bool {
-        self.lanes().is_some_and(|it| it.has_due()) && self.has_room()
+        (self.is_midway || self.lanes().is_some_and(|it| it.has_due())) && self.has_room()
     }
 
     fn timer_bytes(&self) -> usize {

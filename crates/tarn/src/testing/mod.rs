@@ -217,17 +217,23 @@ impl TestRun {
     }
 
     /// Has each task that has work take one step, from the sources on. So whatever has been sent goes all the way
-    /// through, unless it waits for something. While sources are being loaded, it takes as many steps as that needs.
+    /// through, unless it waits for something. While sources are being loaded, or a sort is releasing a great many records
+    /// of one time, it takes as many steps as that needs.
     ///
     /// It is an error if a value that is kept or sent comes back from its encoding in a hash order: see [`Data`](crate::Data).
     pub fn step(&mut self) -> Result<(), Error> {
         loop {
             let before = (self.waiting_count(), self.watermarks.clone());
             self.step_once()?;
-            if before.0 == 0 || before == (self.waiting_count(), self.watermarks.clone()) {
+            let has_loaded = before.0 == 0 || before == (self.waiting_count(), self.watermarks.clone());
+            if has_loaded && !self.is_midway() {
                 return Ok(());
             }
         }
+    }
+
+    fn is_midway(&self) -> bool {
+        self.tasks.iter().any(|task| !task.awaits_schema && task.stages().has_due_records())
     }
 
     /// How many source tasks wait for their turn.
@@ -236,7 +242,9 @@ impl TestRun {
         paces.filter(|pace| matches!(pace, Pace::Waiting(_))).count()
     }
 
-    fn step_once(&mut self) -> Result<(), Error> {
+    /// Has each task take one step at most.
+    #[doc(hidden)]
+    pub fn step_once(&mut self) -> Result<(), Error> {
         if self.injects_loss() {
             self.roll_back()?;
         }
@@ -383,6 +391,12 @@ impl TestRun {
         self.step_all()?;
         (self.inboxes, self.watermarks) = (inboxes, watermarks);
         self.tasks.iter_mut().zip(log_lens).try_for_each(|(task, log_len)| task.roll_back(log_len))
+    }
+
+    /// The most rows that any task's last step has used.
+    #[doc(hidden)]
+    pub fn rows_in_last_step(&self) -> usize {
+        self.tasks.iter().map(Replicated::rows_in_last_step).max().unwrap_or(0)
     }
 
     /// For each of the plan's vertices, the real time that its stages have taken since the last call or crash.

@@ -31,7 +31,7 @@ pub(super) struct Replicated {
     earlier: Option<Vec<Span>>,
     has_stepped: bool,
     /// Whether its last step was put off until a schema registry has answered.
-    awaits_schema: bool,
+    pub awaits_schema: bool,
     /// Whether a crash has begun a wait anew, for that or for a lookup, and no answer has come since.
     pub is_waiting_again: bool,
 }
@@ -52,6 +52,7 @@ struct Primary {
     /// Used again for each step, as a worker does.
     output: StepOutput,
     busy: Duration,
+    rows_in_step: usize,
     /// What its last live step was told of event time.
     told: (Option<Share>, Watermark, Vec<u64>),
 }
@@ -242,6 +243,10 @@ impl Replicated {
         std::mem::take(&mut self.primary.busy)
     }
 
+    pub fn rows_in_last_step(&self) -> usize {
+        self.primary.rows_in_step
+    }
+
     pub fn start_recording(&mut self) {
         self.earlier.get_or_insert_default();
     }
@@ -334,6 +339,7 @@ impl Recipe {
             state,
             output,
             busy: Duration::ZERO,
+            rows_in_step: 0,
             told: Default::default(),
         })
     }
@@ -371,6 +377,7 @@ impl Primary {
         let start = Instant::now();
         self.stages.run(input, &mut self.state, &mut self.output)?;
         self.busy += start.elapsed().saturating_sub(std::mem::take(&mut self.output.checking));
+        self.rows_in_step = self.state.rows_in_step();
         self.state.end_step();
         self.state.maintain()?;
         let StepOutput { channels, sink, stand_ins, witnesses, kept, .. } = &mut self.output;

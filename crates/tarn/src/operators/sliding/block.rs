@@ -17,6 +17,9 @@ use std::ops::{Range, RangeInclusive};
 /// A row is written whole, so this bounds what one record costs when many windows overlap.
 pub(super) const BLOCK_WINDOWS_MAX: u64 = 64;
 
+/// So many bytes of a value may be there for the sake of later panes, whatever the pane's own records take.
+const AHEAD_BYTES_FREE: usize = 1024;
+
 /// In a row, it is set in the number of a pane's first window.
 const PANE_BIT: u8 = 1 << 7;
 
@@ -240,6 +243,19 @@ impl<A: Data + Default> Block<A> {
         Ok(true)
     }
 
+    /// The same for a `later` span that will stay. It is undone if the row would then hold most of that one's value twice.
+    fn absorb_ahead(&mut self, index: usize, later: usize, merge: &Merge<A>) -> Result<bool> {
+        let (own, later_bytes) = (self.encode(index)?, self.encode(later)?.len());
+        if !self.absorb(index, later, merge)? {
+            return Ok(false);
+        }
+        let is_small = self.encode(index)?.len() <= own.len() + AHEAD_BYTES_FREE.max(later_bytes / 2);
+        if !is_small {
+            self.spans[index].value = Value::Encoded(own);
+        }
+        Ok(is_small)
+    }
+
     /// Takes out the [first open](Self::first_open) window. `block_last` is the last that the block can have.
     pub fn close(&mut self, window: u8, block_last: u8, merge: Option<&Merge<A>>) -> Result<Result<A, Unmerged<A>>> {
         if let Some(merge) = merge {
@@ -276,7 +292,8 @@ impl<A: Data + Default> Block<A> {
     /// them at most. A window then takes three merges on average, however many panes it has.
     ///
     /// The panes that reach the block's end become one. Each of the others takes in all that end later, and stands for them
-    /// in its own windows.
+    /// in its own windows. But that stops at values that grow as they merge, as sets do, or the row would hold each many
+    /// times over. A window of those costs the sum of its panes, which is about its own size.
     fn merge_closed_panes(&mut self, window: u8, block_last: u8, merge: &Merge<A>) -> Result<()> {
         let mut later = None;
         for index in (0..self.spans.len()).rev() {
@@ -284,7 +301,8 @@ impl<A: Data + Default> Block<A> {
             let Some(later) = (first == window).then(|| later.replace(index)).flatten() else { continue };
             let later_last = self.spans[later].last;
             if last == later_last || last < later_last && later_last < block_last {
-                if !self.absorb(index, later, merge)? {
+                let absorb = if last < later_last { Self::absorb_ahead } else { Self::absorb };
+                if !absorb(self, index, later, merge)? {
                     break;
                 }
                 self.spans[later].first = last + 1;
