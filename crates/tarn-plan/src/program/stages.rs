@@ -190,7 +190,7 @@ pub trait Timekeeping {
     fn backlog(&mut self, unread: &[super::Unread], clock_us: u64) -> tarn_protocol::Backlog;
 
     /// Whether it holds records in order to merge them, or later tasks may be holding some for it, or it has released only
-    /// some of a key's records of one time. It is not at rest meanwhile.
+    /// some of a key's records that are due. It is not at rest meanwhile.
     fn is_merging(&self) -> bool;
 
     /// Whether a step would let any of those go on. It should take no more frames until they have.

@@ -51,5 +51,6 @@ impl FixedCost {
 fn measure(small: (Duration, Load), large: (Duration, Load)) -> Option<Duration> {
     let ratios = small.1.into_iter().zip(large.1).filter(|(less, _)| *less > 0);
     let ratio = ratios.map(|(less, more)| more as f64 / less as f64).reduce(f64::min).filter(|it| *it >= RATIO_MIN)?;
-    Some(small.0.saturating_sub(large.0.saturating_sub(small.0).div_f64(ratio - 1.0)))
+    // If the smaller was the slower, costs have changed, and only what both took can be fixed.
+    Some(small.0.min(large.0).saturating_sub(large.0.saturating_sub(small.0).div_f64(ratio - 1.0)))
 }

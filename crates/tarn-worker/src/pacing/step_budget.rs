@@ -78,8 +78,10 @@ impl Budget {
     pub fn note(&mut self, started: Instant, took: Duration, bytes: usize, timers: usize) -> bool {
         let was_full = bytes >= self.bytes(started).min(self.bytes.affordable * 3 / 4).max(1);
         let (fixed, wants_probe) = self.fixed_cost.note(took, [bytes, timers], STEP_TIME);
-        self.bytes.note(started, took - fixed, self.step_time.max(fixed), bytes);
-        self.timers.note(started, took - fixed, STEP_TIME.max(fixed), timers);
+        // A long step is no lull, so its fixed time does not count towards a lapse.
+        let ended = started + fixed;
+        self.bytes.note(ended, took - fixed, self.step_time.max(fixed), bytes);
+        self.timers.note(ended, took - fixed, STEP_TIME.max(fixed), timers);
         if wants_probe {
             self.bytes.allow(2 * bytes);
             self.timers.allow(2 * timers);
@@ -157,7 +159,16 @@ mod tests {
 
     #[test]
     fn a_step_shrinks_only_while_that_makes_it_quicker() {
-        let costs_us = [(0, 50_000), (0, 10), (6000, 10), (10_000, 2), (20_000, 100), (80_000, 10), (20_000, 50_000)];
+        let costs_us = [
+            (0, 50_000),
+            (0, 10),
+            (6000, 10),
+            (10_000, 2),
+            (20_000, 100),
+            (80_000, 10),
+            (900_000, 100),
+            (20_000, 50_000),
+        ];
         let costs = costs_us.map(|(fixed, each)| (Duration::from_micros(fixed), Duration::from_micros(each)));
         for (before, (fixed, each)) in costs.into_iter().flat_map(|before| costs.map(|after| (before, after))) {
             let mut now = Instant::now();

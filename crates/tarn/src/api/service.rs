@@ -149,7 +149,8 @@ impl<S: Service> Lookup<S> {
     }
 
     /// How many records may be waiting, for a call or behind one, before the task stops taking more. The default is
-    /// 16,384. It also stops once they take 16 MiB, or a 32nd of the worker's memory if that is less.
+    /// 16,384. It also stops once they take 16 MiB, or a 32nd of the worker's memory if that is less. Answers may take
+    /// as much again, and no call starts while a typical one would not fit.
     pub fn waiting_max(mut self, records: usize) -> Self {
         self.limits.waiting_max = records;
         self

@@ -4,7 +4,8 @@
 //! wait: each goes straight to its place among its key's versions.
 
 use super::deadlines::Deadlines;
-use super::sort::{Batch, Release, SUFFIX_BYTES, Sorter, check_at_rest};
+use super::midway::check_at_rest;
+use super::sort::{Batch, Release, SUFFIX_BYTES, Sorter};
 use super::timeline::{Neighbours, Timeline};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
@@ -241,13 +242,7 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let (sorter, purges) = (self.sorter.deadlines.cut(state)?, self.versions.purges.cut(state)?);
         let Versions { horizon_us, ref floors, forgotten_us, .. } = self.versions;
-        Ok(self.sorter.mark(postcard::to_stdvec::<Meta>(&(
-            &sorter,
-            &purges,
-            horizon_us,
-            floors.clone(),
-            forgotten_us,
-        ))?))
+        self.sorter.mark(postcard::to_stdvec::<Meta>(&(&sorter, &purges, horizon_us, floors.clone(), forgotten_us))?)
     }
 
     fn order(&self) -> Order {

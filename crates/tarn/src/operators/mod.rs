@@ -17,6 +17,7 @@ pub(crate) mod left_join;
 pub(crate) mod lookup;
 mod losses;
 pub(crate) mod merge;
+pub(crate) mod midway;
 pub(crate) mod older_rows;
 pub(crate) mod pacing;
 pub(crate) mod reorder;

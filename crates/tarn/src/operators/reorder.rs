@@ -4,6 +4,8 @@
 //! it is empty again, at a cut, or when the lines have grown large. Then all but its front is *shelved*, in a row for each
 //! number: in overload a hot key may have a hundred thousand waiting, and no step or cut can afford to rewrite them all.
 //!
+//! A line that is too long to leave in one step leaves in slices. The stage is then [`midway`], and holds the watermark back.
+//!
 //! It does not wait for the records that Tarn has taken out of its stream. [`Losses`] knows of those.
 
 mod editing;
@@ -13,6 +15,7 @@ mod long_waits;
 mod spares;
 
 use super::losses::{Losses, Overdue};
+use super::midway::{self, check_at_rest};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
@@ -31,14 +34,18 @@ use holds::{Hold, Holds};
 use line::{Encoded, Line, Shelf, read_shelf, write_shelf};
 use long_waits::LongWaits;
 use spares::Spares;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use tarn_protocol::Watermark;
 use tarn_state::{Row, Spot, State};
 
 /// Once this much has joined the decoded lines, they go back to their rows, where the memory budget counts them.
 const DECODED_BYTES_MAX: usize = 4 << 20;
 /// How many records are written with their line.
 const FRONT_RECORDS: usize = 8;
+/// A step may release this many waiting records, and twice as many as it makes wait, so that releasing keeps up.
+const STEP_RELEASES: usize = 8192;
 /// A record that is further ahead than this has a mistaken number, unless as many more have been taken out. To pass over
 /// the gap would leave its key no order.
 const GAP_MAX: u64 = 1 << 20;
@@ -55,6 +62,10 @@ pub(crate) struct Reorder<T, F> {
     /// Those whose turn an edit has brought, with their keys, until the same step emits them.
     freed: Vec<(KeyBytes, Lineage, Encoded)>,
     long_waits: LongWaits,
+    /// How many more waiting records this step may release.
+    releases: usize,
+    /// The keys whose lines may still have the record whose turn it is.
+    unfinished: BTreeSet<Vec<u8>>,
 }
 
 struct Lines<T> {
@@ -91,7 +102,18 @@ impl<T: Data, F> Reorder<T, F> {
         let lines =
             Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer, spares };
         let (holds, is_holding) = (Holds::default(), graph.feeds_watermark_reader(id));
-        Reorder { output, number_of, lines, holds, is_holding, released: Vec::new(), freed: Vec::new(), long_waits }
+        Reorder {
+            output,
+            number_of,
+            lines,
+            holds,
+            is_holding,
+            released: Vec::new(),
+            freed: Vec::new(),
+            long_waits,
+            releases: 0,
+            unfinished: BTreeSet::new(),
+        }
     }
 }
 
@@ -134,7 +156,8 @@ impl<T: Data, F> Reorder<T, F> {
     ) -> Result<()> {
         let (lines, key) = (&mut self.lines, step.keys.bytes(tag.key));
         let mut line = lines.take(&step.rows, key, row)?;
-        if number > line.next {
+        if number > line.next || number == line.next && self.unfinished.contains(key) {
+            self.releases += 2;
             let record = record.get();
             lines.spares.give_room(&mut line.waiting);
             let position = line.waiting.partition_point(|(other, ..)| *other <= number);
@@ -159,11 +182,32 @@ impl<T: Data, F> Reorder<T, F> {
         self.released.clear();
         if line.is_waiting() {
             let shelf = |number| lines.shelves.take::<T>(step.rows.unwatched(), key, number);
-            line.release(shelf, |lineage, other| self.released.push((Tag { lineage, ..*tag }, other)))?;
+            let leave = |lineage, other| self.released.push((Tag { lineage, ..*tag }, other));
+            if !line.release(&mut self.releases, shelf, leave)? {
+                self.unfinished.insert(key.to_vec());
+            }
         }
         lines.put_back(&mut step.rows, key, row, line)?;
         self.output.emit_last(step, tag, record)?;
         if self.released.is_empty() { Ok(()) } else { self.emit_released(step) }
+    }
+
+    /// Releases the next slice of the lines that earlier steps could not finish.
+    #[cold]
+    fn go_on(&mut self, step: &mut Step<'_>) -> Result<()> {
+        self.released.clear();
+        while self.releases > 0
+            && let Some(key) = self.unfinished.pop_first()
+        {
+            let (lines, row, id) = (&mut self.lines, step.rows.resolve(&key)?, step.keys.add(&key));
+            let mut line = lines.take(&step.rows, &key, row)?;
+            let shelf = |number| lines.shelves.take::<T>(step.rows.unwatched(), &key, number);
+            let leave = |lineage, record| self.released.push((Tag { rank: Rank::FIRST, key: id, lineage }, record));
+            let is_finished = line.release(&mut self.releases, shelf, leave)?;
+            lines.put_back(&mut step.rows, &key, row, line)?;
+            self.unfinished.extend((!is_finished).then_some(key));
+        }
+        catch(|| self.emit_released(step)).map_err(|fault| step.stop_at(fault))
     }
 
     #[inline(never)]
@@ -180,7 +224,13 @@ impl<T: Data, F> Reorder<T, F> {
 
 impl<T: Data, F> Operator for Reorder<T, F> {
     fn begin(&mut self, step: &mut Step<'_>) -> Result<()> {
-        if self.freed.is_empty() { Ok(()) } else { self.emit_freed(step) }
+        if !step.is_in_later_round() {
+            self.releases = STEP_RELEASES;
+        }
+        if !self.freed.is_empty() {
+            self.emit_freed(step)?;
+        }
+        if self.unfinished.is_empty() { Ok(()) } else { self.go_on(step) }
     }
 
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
@@ -188,7 +238,8 @@ impl<T: Data, F> Operator for Reorder<T, F> {
         lines.losses.take_notices(step)?;
         self.released.clear();
         for overdue in lines.losses.take_overdue(step, step.output.records as usize)? {
-            let is_waiting = lines.end_wait(step, &overdue, &mut self.released)?;
+            let is_waiting =
+                self.unfinished.contains(&overdue.key) || lines.end_wait(step, &overdue, &mut self.released)?;
             lines.losses.note_looked(step.input.clock_us, overdue, is_waiting);
         }
         catch(|| self.emit_released(step)).map_err(|fault| step.stop_at(fault))?;
@@ -197,6 +248,11 @@ impl<T: Data, F> Operator for Reorder<T, F> {
         self.holds.hold_back(step, |step, Hold { key, number, read_us }| {
             Ok(lines.losses.may_hold(read_us) && lines.turn_of(&mut step.rows, key)? < number)
         })?;
+        if !self.unfinished.is_empty() {
+            // Later stages keep the watermark that they had, and the records that are left are no later for the wait.
+            step.watermark = Watermark { time_us: 0, read_us: 0, is_idle: false, ..step.watermark };
+            step.unfinished_us.get_or_insert(u64::MAX);
+        }
         self.long_waits.look(step, |step, key| lines.turn_of(&mut step.rows, key))?;
         if lines.decoded_bytes > DECODED_BYTES_MAX {
             lines.write_all(step.rows.unwatched())?;
@@ -207,7 +263,7 @@ impl<T: Data, F> Operator for Reorder<T, F> {
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.lines.write_all(state)?;
         let holds = self.holds.cut(state, self.is_holding)?;
-        self.lines.losses.cut(state, holds)
+        midway::mark(Some(&self.unfinished).filter(|keys| !keys.is_empty()), self.lines.losses.cut(state, holds)?)
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
@@ -225,6 +281,7 @@ impl<T: Data, F> Operator for Reorder<T, F> {
 
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         self.long_waits.forget(|key| it.keys.contains(key));
+        self.unfinished.retain(|key| !it.keys.contains(key));
         self.holds.erase(it)?;
         self.lines.erase(it)
     }
@@ -236,11 +293,14 @@ impl<T: Data, F> Operator for Reorder<T, F> {
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let slot = from.slots.claim(from.stage)?;
         (self.lines.slot, self.lines.shelves) = (Slot::new::<Line<()>>(slot)?, Shelves { slot });
-        self.holds = Holds::restore(slot, self.lines.losses.restore(slot, from.meta)?)?;
+        let (unfinished, meta) = midway::unmark(from.meta)?;
+        self.unfinished = unfinished.unwrap_or_default();
+        self.holds = Holds::restore(slot, self.lines.losses.restore(slot, meta)?)?;
         Ok(())
     }
 
     fn inherit(&mut self, mut from: Bequest<'_>) -> Result<()> {
+        check_at_rest(from.meta)?;
         let holds = self.lines.losses.inherit(&mut from)?;
         self.holds.inherit(Holds::restore(from.former_slot, holds)?, from.state, from.portion)
     }
@@ -262,7 +322,11 @@ impl<T: Data, F> Operator for Reorder<T, F> {
     }
 
     fn next_timer_us(&self) -> Option<u64> {
-        self.lines.losses.next_timer_us().or(self.holds.next_timer_us()).or(self.long_waits.next_timer_us())
+        let unfinished = (!self.unfinished.is_empty()).then_some(0);
+        unfinished
+            .or(self.lines.losses.next_timer_us())
+            .or(self.holds.next_timer_us())
+            .or(self.long_waits.next_timer_us())
     }
 }
 
@@ -283,7 +347,7 @@ impl<T: Data> Lines<T> {
                 let front = line.waiting.front().filter(|_| line.shelved == 0);
                 line.next = front.map_or(line.next + 1, |(number, ..)| *number);
                 let shelf = |number| self.shelves.take::<T>(step.rows.unwatched(), key, number);
-                line.release(shelf, |lineage, record| {
+                line.release(&mut { usize::MAX }, shelf, |lineage, record| {
                     let key = *id.get_or_insert_with(|| step.keys.add(key));
                     released.push((Tag { rank: Rank::FIRST, key, lineage }, record));
                 })?;

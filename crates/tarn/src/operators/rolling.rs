@@ -4,7 +4,8 @@
 //! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
 //! ever scanned. If more values leave a range than one step can retract, the key's next records stay in the sort meanwhile.
 
-use super::sort::{Batch, Pass, Peers, Release, SUFFIX_BYTES, Sorter, Suffix, check_at_rest, damaged, row_key, row_of};
+use super::midway::check_at_rest;
+use super::sort::{Batch, Pass, Peers, Release, SUFFIX_BYTES, Sorter, Suffix, damaged, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
 use super::{Bequest, KeyCheck, Operator, Order, Pipes, Restore};
@@ -335,7 +336,7 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let parts = (self.sorter.deadlines.cut(state)?, self.queues.purges.cut(state)?);
-        Ok(self.sorter.mark(postcard::to_stdvec(&parts)?))
+        self.sorter.mark(postcard::to_stdvec(&parts)?)
     }
 
     fn order(&self) -> Order {

@@ -6,12 +6,13 @@
 //! Records are stored and released in batches, so that the waits for their rows overlap.
 //!
 //! A step releases only so many records. More peers than it can take [leave in slices](slices), and a stage may also need
-//! several steps to get ready for some. The sorter is then *midway*: its task takes no input and is not at rest, and each
-//! step goes on with that instant, whatever its budget or its watermark.
+//! several steps to get ready for some. The sorter is then [`midway`], and each step goes on with that instant, whatever
+//! its watermark.
 
 mod slices;
 
 use super::deadlines::Deadlines;
+use super::midway::{self, check_at_rest};
 use super::timers::STEP_TIMERS_MAX;
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, KeyCheck, Operator, Order, Pipes, Restore};
@@ -42,20 +43,6 @@ pub(crate) const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 
 /// How many sets of peers are released at a time. Their rows and records fit in the processor's cache.
 const BATCH_PEERS: usize = 96;
-
-/// Starts the meta of a stage whose sorter is midway. No other meta starts so.
-const MIDWAY: &[u8] = b"\x80\0midway";
-
-/// Whether this is the meta of such a stage.
-pub(crate) fn is_midway(meta: &[u8]) -> bool {
-    meta.starts_with(MIDWAY)
-}
-
-/// A stop and a savepoint wait until no sorter is midway.
-pub(super) fn check_at_rest(meta: &[u8]) -> Result<()> {
-    let why = "it was still releasing the records of one time; let the job go on as it was, and stop it again";
-    if is_midway(meta) { Err(Fault::new(why)) } else { Ok(()) }
-}
 
 #[inline]
 pub(super) fn row_key(key: &[u8], (major, minor): Suffix) -> SmallVec<[u8; 64]> {
@@ -487,18 +474,13 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
     }
 
     /// Marks its stage's whole meta, if it is midway.
-    pub fn mark(&self, meta: Vec<u8>) -> Vec<u8> {
-        match self.midway_us {
-            Some(due_us) => [MIDWAY, &due_us.to_be_bytes(), &meta].concat(),
-            None => meta,
-        }
+    pub fn mark(&self, meta: Vec<u8>) -> Result<Vec<u8>> {
+        midway::mark(self.midway_us, meta)
     }
 
     /// Takes any such mark off.
-    pub fn unmark<'a>(&mut self, meta: &'a [u8]) -> Result<&'a [u8]> {
-        let Some(marked) = meta.strip_prefix(MIDWAY) else { return Ok(meta) };
-        let (due_us, meta) = marked.split_first_chunk().ok_or_else(damaged)?;
-        self.midway_us = Some(u64::from_be_bytes(*due_us));
+    pub fn unmark<'a>(&mut self, mut meta: &'a [u8]) -> Result<&'a [u8]> {
+        (self.midway_us, meta) = midway::unmark(meta)?;
         Ok(meta)
     }
 
@@ -568,7 +550,7 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        self.sorter.deadlines.cut(state).map(|meta| self.sorter.mark(meta))
+        self.sorter.deadlines.cut(state).and_then(|meta| self.sorter.mark(meta))
     }
 
     fn order(&self) -> Order {

@@ -46,7 +46,7 @@ pub(crate) struct Step<'a> {
     pub watermark: Watermark,
     /// If later stages fire timers between the running operator's records: when the first of those timers is due.
     pub horizon_us: Option<u64>,
-    /// If a sorter that has run in this step is [midway](crate::operators::sort): the time from which it may have given only
+    /// If a stage that has run in this step is [midway](crate::operators::midway): the time from which it may have given only
     /// some of a key's peers.
     pub unfinished_us: Option<u64>,
     /// Whether no timer may fire, not even before a record of its key, since a table that an upgrade has added is not loaded.

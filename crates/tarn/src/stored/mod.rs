@@ -237,10 +237,10 @@ pub fn note_waiting_lookups(plan: &mut Plan, meta: &[u8]) -> anyhow::Result<bool
     Ok(!parts.is_empty())
 }
 
-/// Whether the task with this meta holds records of a backlog, or has released only some of one time. Those are in flight.
+/// Whether the task with this meta holds records of a backlog, or has a stage that is midway. Those are in flight.
 pub fn holds_backlog(meta: &[u8]) -> anyhow::Result<bool> {
     let parts = postcard::from_bytes::<Meta>(meta)?.parts;
-    let is_midway = parts.values().any(|part| crate::operators::sort::is_midway(part));
+    let is_midway = parts.values().any(|part| crate::operators::midway::is_marked(part));
     Ok(is_midway || parts.contains_key(crate::backlog::lanes::META_PART))
 }
 

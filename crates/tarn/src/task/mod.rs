@@ -85,7 +85,7 @@ pub(crate) struct Task {
     idle_lags: IdleLags,
     /// After a reshaping, see [`awaited_turn`](tarn_plan::program::Timekeeping::awaited_turn).
     awaited_turn: u8,
-    /// Whether a sorter is [midway](crate::operators::sort), or was in the last step.
+    /// Whether a stage is [midway](crate::operators::midway), or was in the last step.
     is_midway: bool,
     /// Until anything may have changed a timer. The runtime asks for it several times in each of its rounds.
     next_timer_us: OnceCell<Option<u64>>,
@@ -406,7 +406,7 @@ impl Restoring for Task {
             _ => blame(self.first_stage(), || read_meta(meta))?,
         };
         self.key_types.replace(key_types);
-        self.is_midway = parts.values().any(|part| crate::operators::sort::is_midway(part));
+        self.is_midway = parts.values().any(|part| crate::operators::midway::is_marked(part));
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
             blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }

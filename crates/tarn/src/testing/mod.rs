@@ -217,8 +217,8 @@ impl TestRun {
     }
 
     /// Has each task that has work take one step, from the sources on. So whatever has been sent goes all the way
-    /// through, unless it waits for something. While sources are being loaded, or a sort is releasing a great many records
-    /// of one time, it takes as many steps as that needs.
+    /// through, unless it waits for something. While sources are being loaded, or a stage is releasing a great many records
+    /// of one key, it takes as many steps as that needs.
     ///
     /// It is an error if a value that is kept or sent comes back from its encoding in a hash order: see [`Data`](crate::Data).
     pub fn step(&mut self) -> Result<(), Error> {

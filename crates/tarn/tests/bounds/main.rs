@@ -1,6 +1,7 @@
 //! Bounded work and memory: what one step does must not grow with all that a key holds. These tests assert counts, never times.
 
 mod hot_key;
+mod known_issues;
 mod lookups;
 mod slices;
 

@@ -1,4 +1,4 @@
-//! Peers that leave a sort in slices, and bursts that leave a range over many steps, against a plain model.
+//! Peers and lines that leave in slices, and bursts that leave a range over many steps, against a plain model.
 
 use crate::{Event, HOUR, HOUR_US, SECOND_US, events, new_job, send};
 use std::time::Duration;
@@ -150,4 +150,45 @@ fn a_join_as_of_a_time_keeps_the_order_of_peers_that_come_while_others_leave() {
     send_all(&mut run, 10_000..10_010);
     run.step().unwrap();
     assert!(run.take_text("out").into_iter().eq((0..10_010).map(|number| number.to_string())));
+}
+
+#[test]
+fn long_lines_leave_in_order_and_none_of_their_records_is_late() {
+    const LINE: u64 = 20_000;
+    let job = || {
+        let job = new_job();
+        let ordered = events(&job, "in").reorder("line", 0, |event| event.number);
+        ordered.clone().map("show", |it, _| (it.key, it.number)).sink("out", Json);
+        let (counts, _) = ordered.window("count", tarn::Windows::tumbling(HOUR), |count: &mut u64, _| *count += 1);
+        counts.map("value", |it, _| it.value).sink("counts", Json);
+        job
+    };
+    for seed in seeds() {
+        let (mut run, mut random) = (TestRun::new(job(), 1).unwrap(), fastrand::Rng::with_seed(seed));
+        let send_all = |run: &mut TestRun, numbers: &mut dyn Iterator<Item = u64>| {
+            for (number, key) in numbers.flat_map(|number| [(number, 0), (number, 1)]) {
+                send(run, "in", Event { key, time_us: HOUR_US, number });
+            }
+        };
+        send_all(&mut run, &mut (1..LINE));
+        run.step().and_then(|()| run.cut()).unwrap();
+        // The line stops at the number 8193 or soon after, and each of those comes a second time.
+        let repeated = 8190..8250 + 2 * seed % 7;
+        send_all(&mut run, &mut [0].into_iter().chain(repeated.clone()).chain([LINE]));
+        run.end_input();
+        run.step_once().unwrap();
+        assert!(run.written("out") < LINE as usize);
+        while run.written("counts") == 0 {
+            if random.bool() { run.crash() } else { run.cut().and_then(|_| run.crash()) }.unwrap();
+            run.step_once().unwrap();
+        }
+        let total = LINE + 1 + repeated.count() as u64;
+        assert_eq!(run.take_text("counts"), [total.to_string(), total.to_string()], "seed {seed}");
+        let mut next = [0; 2];
+        for (key, number) in run.take_text("out").iter().map(|it| serde_json::from_str::<(usize, u64)>(it).unwrap()) {
+            assert!(number <= next[key], "seed {seed}: {number} came before {}", next[key]);
+            next[key] = next[key].max(number + 1);
+        }
+        assert_eq!(next, [LINE + 1; 2]);
+    }
 }

@@ -21,7 +21,8 @@ impl<T: Data, F> Reorder<T, F> {
         while let Some((_, lineage, record)) = line.waiting.pop_front_if(|(number, ..)| *number < next) {
             free(lineage, record);
         }
-        line.release(|_| Ok(Vec::new()), free)?;
+        self.unfinished.remove(key);
+        line.release(&mut { usize::MAX }, |_| Ok(Vec::new()), free)?;
         it.has_changed = true;
         let row = it.state.resolve_one(key)?;
         self.lines.put_back(&mut it.rows(), key, row, line)

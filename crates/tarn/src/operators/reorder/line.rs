@@ -19,7 +19,7 @@ pub(super) type Shelf<R = Encoded> = Vec<(Lineage, R)>;
 pub(super) struct Line<R = Encoded> {
     /// The number whose turn it is.
     pub next: u64,
-    /// In the order of their numbers, all of which are beyond `next`.
+    /// In the order of their numbers, all of which are beyond `next` unless a release was cut short.
     pub waiting: VecDeque<(u64, Lineage, R)>,
     /// How many more numbers have records on a shelf. Those came before any of the same number that are here.
     pub shelved: u64,
@@ -90,14 +90,16 @@ impl Line {
         encode(&self.shelved, bytes)
     }
 
-    /// Gives `leave` the waiting records whose turn has come.
+    /// Gives `leave` the waiting records whose turn has come, until it has used up the `allowance` of numbers. Gives whether
+    /// it got to the end of them.
     #[inline]
     pub fn release(
         &mut self,
+        allowance: &mut usize,
         mut shelf: impl FnMut(u64) -> Result<Shelf>,
         mut leave: impl FnMut(Lineage, Encoded),
-    ) -> Result<()> {
-        loop {
+    ) -> Result<bool> {
+        while *allowance > 0 {
             let turn = self.next;
             let shelved = if self.shelved > 0 { shelf(turn)? } else { Vec::new() };
             if !shelved.is_empty() {
@@ -110,9 +112,11 @@ impl Line {
                 leave(lineage, record);
             }
             if self.next == turn {
-                return Ok(());
+                return Ok(true);
             }
+            *allowance -= 1;
         }
+        Ok(!self.is_waiting())
     }
 
     #[inline]
