@@ -1,6 +1,6 @@
 # limits-503: after `tarn model set` to a heavier model, `map_batch` scores one record for each call
 
-**This bug is open.** **Found by** a test of real processes at the limits of load and data, at f3504233.
+**Found by** a test of real processes at the limits of load and data, at f3504233.
 
 **Promise.** models.md: "`tarn model set` replaces it with no pause". python.md: "`map_batch` receives all the records of one step". journal/python.md says that a model's cost for each call is left out of the budget.
 
@@ -12,8 +12,10 @@
 
 **Cause.** crates/tarn/src/operators/batch.rs:76 takes the quickest call ever as the fixed cost. After the switch that is the old model's. The budget then falls to one record, as in limits-502.
 
-**The likely fix.** As for limits-502. At least forget the quickest call when a model changes, and let it age.
-
 **Elsewhere.** No model need change. One quick call is enough, as when a function returns early because no record of a batch needs the model.
 
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Fix.** As for [limits-502](limits-502-distinct-values-shrink-the-step.md). Whatever the quickest call does not explain is measured by the budget.
+
+**Test.** `a_step_shrinks_only_while_that_makes_it_quicker` in [`step_budget.rs`](../../crates/tarn-worker/src/pacing/step_budget.rs), and [`test_limits.py`](../../python/tests/test_limits.py), which runs only with `HEAVY_TESTS=1`.
+
+**Cost.** None of its own.

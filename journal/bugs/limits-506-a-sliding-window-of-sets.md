@@ -1,6 +1,6 @@
 # limits-506: `HOP` with `count(DISTINCT x)` over 200,000 rows takes over 1 GiB, gets workers evicted, and closes a window every five seconds or more
 
-**This bug is open.** **Found by** a test of real processes at the limits of load and data, at f3504233.
+**Found by** a test of real processes at the limits of load and data, at f3504233.
 
 **Promise.** guarantees.md: "A worker stays within its `memory` setting plus 128 MiB". time-and-tables.md: a window takes "about three merges". known-issues.md lists only an unmeasured cost of copying such a row.
 
@@ -12,8 +12,10 @@
 
 **Cause.** crates/tarn/src/operators/sliding/block.rs:280 makes each of 60 panes take in all the later ones, and keeps them all in one row. That row is then 30 times the data. It is copied, written and sent to the standby for each window that closes.
 
-**The likely fix.** Give a large pane a row of its own, and merge ahead only while the values stay small.
-
 **Elsewhere.** Every `window_with_merge` whose value grows with its records, such as the guide's own example of a set of bidders.
 
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Fix.** A pane takes in a later one only if that adds no more than 1 KiB, or half of the later value. So counts, sketches and sets that overlap are merged ahead as before, and sets that grow are not.
+
+**Test.** `a_sliding_window_of_sets_takes_about_the_room_of_a_tumbling_one` in [`hot_key.rs`](../../crates/tarn/tests/bounds/hot_key.rs), and [`test_limits.py`](../../python/tests/test_limits.py), which runs only with `HEAVY_TESTS=1`.
+
+**Cost.** A window of large sets takes a merge for each pane, which is work in proportion to its own size. No stored bytes change.

@@ -1,6 +1,6 @@
 # limits-508: each `tarn model set` leaks the old Python model, if that has a cycle of references
 
-**This bug is open.** **Found by** a test of real processes at the limits of load and data, at f3504233.
+**Found by** a test of real processes at the limits of load and data, at f3504233.
 
 **Promise.** models.md: "A worker holds two versions, and up to five around a switch". guarantees.md: "Apart from state, nothing grows without bound".
 
@@ -12,8 +12,10 @@
 
 **Cause.** Only Python's collector frees a cycle, and nothing calls it. python/tarn/_process.py:49 has it wait for 50,000 more live containers, which a steady job never has. A model that has aged needs a hundred times as many. Line 48 freezes the first model, so that one can never be freed.
 
-**The likely fix.** Collect after a version is dropped, off the event loop or in slices. Freeze only what outlives the models. Also collect when the worker is over its budget.
-
 **Elsewhere.** Limits-509, and any stage whose records leave cycles that hold large buffers.
 
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Fix.** The thread that drops a version runs Python's collector.
+
+**Test.** [`test_replaced_models.py`](../../python/tests/test_replaced_models.py).
+
+**Cost.** One collection for each replaced version, which holds the interpreter for a time in proportion to the objects made since the start. The first version is frozen, so if it has a cycle it is never freed. That is one version at most.

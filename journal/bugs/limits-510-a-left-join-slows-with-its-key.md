@@ -1,6 +1,6 @@
 # limits-510: in a left join, a record costs time in proportion to all that its key holds, though no times are equal
 
-**This bug is open.** **Found by** a test of real processes at the limits of load and data, at f3504233.
+**Found by** a test of real processes at the limits of load and data, at f3504233.
 
 **Promise.** time-and-tables.md, "Left joins", and known-issues.md name only "records with the same key and the same time" as slow. The guide's own example keeps 60 days. bench/audit/promises.md, P55: a record's cost "does not grow with the job's age".
 
@@ -12,8 +12,10 @@
 
 **Cause.** A key's directory of pages is one row. crates/tarn/src/operators/timeline.rs copies it whole in `part` for each page of 2 kB that fills, and in `remove_before` for each that goes.
 
-**The likely fix.** Give the directory pages of its own, or name pages by stretches of time as the inner join does.
-
 **Elsewhere** (by reading): `join_as_of` keeps a key's versions in the same structure.
 
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Fix.** The directory is a tree of rows of 1 to 2 kB. One that an earlier format wrote is a valid head, and is parted at its next new page.
+
+**Test.** `left_join` and `versions` in [`hot_key.rs`](../../crates/tarn/tests/bounds/hot_key.rs), the model test in `timeline.rs`, and [`test_limits.py`](../../python/tests/test_limits.py), which runs only with `HEAVY_TESTS=1`.
+
+**Cost.** A key with over 256 pages reads a further row or two for a time in its past. Format 29 gains the tree's rows.

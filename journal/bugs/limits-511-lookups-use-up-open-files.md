@@ -1,6 +1,6 @@
 # limits-511: HTTP lookups with the default concurrency use up a worker's open files, and the job rolls back again and again
 
-**This bug is open.** **Found by** a test of real processes at the limits of load and data, at f3504233.
+**Found by** a test of real processes at the limits of load and data, at f3504233.
 
 **Promise.** guarantees.md: when a service that the job calls is slow or away, "no worker is blamed". The brief: under overload Tarn "may delay output or refuse new input". operations.md gives state "a quarter of the limit on open files", and asks for no particular limit.
 
@@ -12,8 +12,10 @@
 
 **Cause.** Each task may have 1,024 calls under way, each on a connection of its own (crates/tarn/src/http.rs, `client`). Nothing bounds the sum for a worker. Listeners and state each take a share of the limit, but lookups do not.
 
-**The likely fix.** Give all of a worker's lookups one share of the limit, and let further calls wait for their turn. Do not take `EMFILE` for a failed disk.
-
 **Elsewhere.** A takeover doubles a worker's tasks, so a job that fits may not after a failure. A Python service's own sockets count too.
 
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Fix.** A worker's HTTP services share a quarter of its limit on open files in equal parts, so that one which hangs holds up no other. A call waits for a connection before its timeout starts.
+
+**Test.** `a_call_waits_for_a_connection` in [`lookups.rs`](../../crates/tarn/tests/bounds/lookups.rs), and [`test_limits.py`](../../python/tests/test_limits.py), which runs only with `HEAVY_TESTS=1`.
+
+**Cost.** Under a low limit calls wait. The sockets of a job's own `Service`, in Rust or Python, are not counted, and too many open files are still reported as a failed disk.

@@ -1,6 +1,6 @@
 # limits-512: when a burst leaves the range of an `OVER`, one record reads all of it back, which gets a sound worker evicted
 
-**This bug is open.** **Found by** a test of real processes at the limits of load and data, at f3504233.
+**Found by** a test of real processes at the limits of load and data, at f3504233.
 
 **Promise.** guarantees.md: "A worker stays within its `memory` setting plus 128 MiB". rolling.rs says that "no record pays for a burst that came long before it".
 
@@ -12,8 +12,10 @@
 
 **Cause.** `retract` in crates/tarn/src/operators/rolling.rs reads every value that has left the range, one row at a time, within one record. Each row stays in memory until the step ends, and nothing calls `keep_alive`. Only the removal has an allowance.
 
-**The likely fix.** Retract ahead as the watermark moves, by an allowance, and hold a key's next record until that is done. Read without keeping the rows.
-
 **Elsewhere.** `rolling` in Rust and Python. It has the root of limits-505: one unit of a step's budget can hide any amount of work.
 
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Fix.** A step retracts 8,192 values, and twice as many as it adds. If a key needs more, its next records stay in the sort, and further steps go on. See [bounded steps](../bounded-steps.md#slices).
+
+**Test.** `burst` in [`hot_key.rs`](../../crates/tarn/tests/bounds/hot_key.rs), [`slices.rs`](../../crates/tarn/tests/bounds/slices.rs), and [`test_limits.py`](../../python/tests/test_limits.py), which runs only with `HEAVY_TESTS=1`.
+
+**Cost.** The task takes no input until the burst has left, as before, but it answers its peers and frees its rows between the steps.

@@ -12,7 +12,7 @@
 
 **Cause.** A channel's credit and a task's queue are fixed numbers of bytes (`credit_bytes` in crates/tarn-protocol/src/config.rs), whatever the consumer's speed. A stop and a savepoint must drain them.
 
-**The likely fix.** Give credit in time, such as what the consumer takes in a second.
+**The likely fix.** Give credit in time, such as what the consumer takes in a second. [That alone is not enough](../bounded-steps.md#what-is-left): one frame can be a minute of work.
 
 **Elsewhere** (by reading): the sources stand still meanwhile, so with one hot task all other keys get no output for those minutes. An edit, a table's change or a watermark waits behind the same queue. In limits-502 the queue is over 15 minutes long.
 

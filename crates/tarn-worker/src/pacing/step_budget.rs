@@ -78,8 +78,8 @@ impl Budget {
     pub fn note(&mut self, started: Instant, took: Duration, bytes: usize, timers: usize) -> bool {
         let was_full = bytes >= self.bytes(started).min(self.bytes.affordable * 3 / 4).max(1);
         let (fixed, wants_probe) = self.fixed_cost.note(took, [bytes, timers], STEP_TIME);
-        // A long step is no lull, so its fixed time does not count towards a lapse.
-        let ended = started + fixed;
+        // A long step is no lull, so a budget lapses only from its end.
+        let ended = started + took;
         self.bytes.note(ended, took - fixed, self.step_time.max(fixed), bytes);
         self.timers.note(ended, took - fixed, STEP_TIME.max(fixed), timers);
         if wants_probe {
