@@ -7,6 +7,17 @@
 [`hot_key.rs`](../crates/tarn/tests/bounds/hot_key.rs) runs every operator that keeps rows on one key, with 5,000 records and with 50,000, and cuts after each step. It fails if the rows of a step, the bytes of a cut, the output of a step or the bytes for each record more than double. It also fails if such an operator has no case.
 It does not count the heap, since the library brings an allocator of its own. It has no SQL, no dead letters and no large records.
 
+With the fixes switched off, it found these. Each is now within its bound.
+
+| case | rows in a step, with 5,000 records | with 50,000 |
+| --- | --- | --- |
+| Equal times in a sort, or in a join as of a time | 5,005 | 50,005 |
+| Equal times in a rolling aggregate | 10,006 | 100,006 |
+| A burst leaves a range | 5,011 | 50,011 |
+| A `reorder` whose first record comes last | 4,751 | 49,751 |
+
+It did not find limits-510, whose row has only 8 kB at that size. `timeline.rs` has a test for that.
+
 [`slices.rs`](../crates/tarn/tests/bounds/slices.rs) compares what leaves in slices with a plain model, under random budgets, cuts, crashes and a change of parallelism. `TARN_SEEDS=N` runs more seeds.
 
 ## The budget

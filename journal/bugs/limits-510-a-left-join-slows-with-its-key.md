@@ -16,6 +16,6 @@
 
 **Fix.** The directory is a tree of rows of 1 to 2 kB. One that an earlier format wrote is a valid head, and is parted at its next new page.
 
-**Test.** `left_join` and `versions` in [`hot_key.rs`](../../crates/tarn/tests/bounds/hot_key.rs), the model test in `timeline.rs`, and [`test_limits.py`](../../python/tests/test_limits.py), which runs only with `HEAVY_TESTS=1`.
+**Test.** `no_row_grows_with_its_entries` in [`timeline.rs`](../../crates/tarn/src/operators/timeline.rs), and [`test_limits.py`](../../python/tests/test_limits.py), which runs only with `HEAVY_TESTS=1`.
 
 **Cost.** A key with over 256 pages reads a further row or two for a time in its past. Format 29 gains the tree's rows.

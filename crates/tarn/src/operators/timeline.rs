@@ -240,6 +240,33 @@ mod tests {
     use tarn_state::{Pool, State};
 
     #[test]
+    fn no_row_grows_with_its_entries() {
+        let (dir, mut watch) = (tempfile::tempdir().unwrap(), Watch::default());
+        let mut state = State::create(&Pool::new(16 << 20).unwrap(), dir.path().into());
+        let (rows, line) = (&mut Rows::new(&mut state, &mut watch), Timeline { slot: 1, key: b"key", side: 0 });
+        (0..2000).for_each(|time_us| _ = line.insert(rows, time_us, &[0; 500], false).ok().unwrap());
+        state.end_step();
+        let check = |_: &[u8], _, row: &[u8]| Ok::<_, tarn_state::Error>(()).map(|()| assert!(row.len() < PAGE_BYTES));
+        state.scan(check).unwrap();
+    }
+
+    #[test]
+    fn a_directory_of_an_earlier_format_is_parted_and_keeps_its_ends() {
+        let (dir, mut watch) = (tempfile::tempdir().unwrap(), Watch::default());
+        let mut state = State::create(&Pool::new(16 << 20).unwrap(), dir.path().into());
+        let (rows, line) = (&mut Rows::new(&mut state, &mut watch), Timeline { slot: 1, key: b"key", side: 0 });
+        let ends = Vec::from_iter((1..=100).map(u64::to_be_bytes));
+        let head = rows.resolve(&chain_name(1, b"key", &[&[0, DIRECTORY]])).ok().unwrap();
+        rows.put(head, ENGINE_SLOT, Some(ends[..99].as_flattened()));
+        line.directory().insert(rows, ends[99]).ok().unwrap();
+        let mut read = |name: &[u8]| Ok(rows.read(name, ENGINE_SLOT)?.map(<[u8]>::to_vec));
+        assert_eq!(line.directory().all(&mut read).ok().unwrap(), ends);
+        for pair in ends.windows(2) {
+            assert_eq!(line.directory().after(rows, pair[0]).ok().unwrap(), Some(pair[1]));
+        }
+    }
+
+    #[test]
     fn it_has_what_a_sorted_list_has() {
         for seed in 0..20 {
             let (dir, mut watch) = (tempfile::tempdir().unwrap(), Watch::default());

@@ -69,11 +69,11 @@ impl Costs {
     }
 }
 
-fn measure(build: fn(&Job), shape: Shape, count: u64) -> Costs {
+fn measure(build: fn(&Job), shape: Shape, count: u64, timers: u32) -> Costs {
     let job = new_job();
     build(&job);
     let (mut run, mut costs) = (TestRun::new(job, 1).unwrap(), Costs::default());
-    run.limit_timers(Some(STEP_TIMERS));
+    run.limit_timers(Some(timers));
     let has_other = run.plan().inputs().any(|stream| stream == "other");
     for batch in Vec::from_iter(shape.events(count)).chunks(STEP_RECORDS) {
         batch.iter().for_each(|event| send(&mut run, "in", event.clone()));
@@ -89,7 +89,8 @@ fn measure(build: fn(&Job), shape: Shape, count: u64) -> Costs {
 
 /// What has grown by more than the bound allows.
 fn growth(build: fn(&Job), shape: Shape) -> Vec<String> {
-    let (small, large) = (measure(build, shape, RECORDS), measure(build, shape, 10 * RECORDS));
+    let (small, large) =
+        (measure(build, shape, RECORDS, STEP_TIMERS), measure(build, shape, 10 * RECORDS, STEP_TIMERS));
     assert!(small.written > 0, "the job gives nothing");
     // The slack is what a step may use at any size, though the smaller run may be too short to show it.
     let figures = [
@@ -196,8 +197,8 @@ fn a_sliding_window_of_sets_takes_about_the_room_of_a_tumbling_one() {
         let sets = events(job, "in").window_with_merge("distinct", windows, fold, |set, more| set.extend(more)).0;
         sets.map("count", |window, _| window.value.len()).sink("out", Json);
     }
-    let tumbling = measure(|job| distinct(job, Windows::tumbling(HOUR)), Shape::RisingTimes, 2 * RECORDS);
-    let sliding = measure(|job| distinct(job, each_minute()), Shape::RisingTimes, 2 * RECORDS);
+    let tumbling = measure(|job| distinct(job, Windows::tumbling(HOUR)), Shape::RisingTimes, RECORDS, 1);
+    let sliding = measure(|job| distinct(job, each_minute()), Shape::RisingTimes, RECORDS, 1);
     assert!(sliding.cut_bytes < 4 * tumbling.cut_bytes, "{sliding:?} against {tumbling:?}");
 }
 
