@@ -45,7 +45,7 @@ fn compile_here(name: &str, text: &str) -> Result<Compiled, Refusal> {
         compiler.add(statement).map_err(|refusal| refusal.at(start))?;
     }
     let (job, kept) = compiler.finish()?;
-    Ok(Compiled { job, kept: kept.into_iter().map(|it| (it.stage, it.words)).collect(), digest: script.digest.0 })
+    Ok(Compiled { job, kept: kept.into_iter().map(|it| (it.stage, it.words)).collect(), digest: script.digest.stored })
 }
 
 /// The names of all functions, for the oracle to check that it covers them.

@@ -7,22 +7,46 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 ///
 /// Plans and stored rows have these, so the words that go into one must never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Meaning(pub u64);
+pub struct Meaning {
+    /// All that is printed.
+    pub stored: u64,
+    /// The same, unless a cast to milliseconds is in it. Released jobs have stored state under the meaning of the exact cast.
+    exact: u64,
+}
 
 impl Meaning {
     pub fn of(words: impl fmt::Display, parts: impl IntoIterator<Item = Meaning>) -> Meaning {
-        let mix = |hash, part: Meaning| xxh3_64_with_seed(&part.0.to_le_bytes(), hash);
-        Meaning(parts.into_iter().fold(xxh3_64(words.to_string().as_bytes()), mix))
+        let (mix, hash) = (|hash, part: u64| xxh3_64_with_seed(&part.to_le_bytes(), hash), xxh3_64(words.to_string().as_bytes()));
+        parts.into_iter().fold(Meaning { stored: hash, exact: hash }, |own, part| Meaning {
+            stored: mix(own.stored, part.stored),
+            exact: mix(own.exact, part.exact),
+        })
+    }
+
+    /// That of a time once it is rounded to milliseconds.
+    pub fn rounded(self) -> Meaning {
+        Meaning { exact: Meaning::of("rounded", [self]).exact, ..self }
+    }
+
+    /// Whether the two differ at most by such rounding.
+    pub fn is_near(self, other: Meaning) -> bool {
+        self.stored == other.stored
+    }
+
+    /// What an id is made of, where it must differ from those of `others`. That is itself, unless it is near to one of them.
+    pub fn among(self, others: impl IntoIterator<Item = Meaning>) -> Meaning {
+        let has_twin = others.into_iter().any(|it| it.is_near(self) && it != self);
+        if has_twin { Meaning { stored: self.exact, ..self } } else { self }
     }
 
     /// Enough of it to tell apart things that the author has not named.
     pub fn short(self) -> String {
-        format!("{:06x}", self.0 >> 40)
+        format!("{:06x}", self.stored >> 40)
     }
 }
 
 impl fmt::Display for Meaning {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{:016x}", self.0)
+        write!(out, "{:016x}", self.stored)
     }
 }

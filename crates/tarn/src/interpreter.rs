@@ -190,13 +190,25 @@ impl Job {
 impl<T: Data, K: 'static> Stream<T, K> {
     /// Gives each record another type without adding a stage. A failure goes by the name of the stage before.
     pub fn convert<U: Data>(self, convert: impl Fn(T) -> U + Send + Sync + 'static) -> Stream<U, K> {
+        self.convert_into(move |record| [convert(record)])
+    }
+
+    /// The same, but it may leave records out.
+    pub fn convert_some<U: Data>(self, convert: impl Fn(T) -> Option<U> + Send + Sync + 'static) -> Stream<U, K> {
+        self.convert_into(convert).after_a_choice()
+    }
+
+    fn convert_into<U: Data, I: IntoIterator<Item = U>>(
+        self,
+        convert: impl Fn(T) -> I + Send + Sync + 'static,
+    ) -> Stream<U, K> {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
         let (input, output) = (feed.port, graph.add_port(feed.port.vertex));
         graph.links.pass(&feed, output);
         graph.paths.pass(&feed, output);
         graph.ports.link(&feed, output);
-        let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([convert(record)]));
+        let map = Arc::new(move |record: T, _: &mut Context<K>| Ok(convert(record)));
         graph.add_node(input.vertex, Label::After(feed.stage.clone()), move |wiring| {
             Roles::receiver(
                 wiring.reader(input),

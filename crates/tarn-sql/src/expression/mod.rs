@@ -6,6 +6,7 @@
 mod casts;
 mod doubles;
 pub mod functions;
+mod guarded;
 mod patterns;
 pub mod program;
 mod texts;
@@ -57,11 +58,15 @@ impl Typed {
     }
 
     fn literal(value: ScalarValue, kind: Type) -> Typed {
+        // How DataFusion prints a value is no stored format.
         let words = match &value {
             _ if value.is_null() => "null".to_owned(),
             ScalarValue::Decimal128(Some(digits), _, scale) => format!("{digits}e-{scale}"),
             ScalarValue::IntervalMonthDayNano(Some(it)) => format!("{} months {} us", it.months, fixed_part_us(it)),
-            other => format!("{kind} {other}"),
+            ScalarValue::Boolean(Some(it)) => format!("{kind} {it}"),
+            ScalarValue::Int64(Some(it)) => format!("{kind} {it}"),
+            ScalarValue::Utf8(Some(it)) => format!("{kind} {it}"),
+            other => unreachable!("{other:?} can only be written as a cast"),
         };
         Typed { expr: lit(value), kind, meaning: Meaning::of(words, []), size: 1, may_fail: false }
     }
@@ -228,9 +233,8 @@ impl<'a> Scope<'a> {
                 if !matches!(field.data_type(), DataType::Timestamp(TimeUnit::Millisecond, _)) {
                     return Ok(cast);
                 }
-                // The rounding is no part of its meaning, which stored state goes by.
                 let rounded = Typed::made("", &[], kind, times::rounded_to_milliseconds(cast.expr.clone()), false)?;
-                Ok(Typed { expr: rounded.expr, ..cast })
+                Ok(Typed { expr: rounded.expr, meaning: cast.meaning.rounded(), ..cast })
             }
             Expr::ScalarFunction(ScalarFunction { func, args }) => match (func.name(), &args[..]) {
                 ("now" | "current_timestamp", []) => Ok(Typed::column(NOW, Type::Timestamp)),
@@ -282,7 +286,7 @@ fn case(branches: Vec<(Typed, Typed)>, otherwise: Option<Typed>) -> Result<Typed
 
 pub fn binary(left: Typed, op: Operator, right: Typed) -> Result<Typed> {
     use Operator::{And, Minus, Modulo, Multiply, Or, Plus};
-    let label = op.to_string();
+    let label = word_of(op);
     match (left.kind, op, right.kind) {
         (_, And | Or, _) => logical(left.condition()?, op, right.condition()?),
         (Type::Timestamp | Type::Date, Plus | Minus, Type::Interval) => shift(left, op, right),
@@ -292,25 +296,39 @@ pub fn binary(left: Typed, op: Operator, right: Typed) -> Result<Typed> {
         }
         (_, Plus | Minus | Multiply | Modulo, _) => arithmetic(left, op, right),
         _ => {
-            let (_, operands) = unify(&label, vec![left, right])?;
+            let (_, operands) = unify(label, vec![left, right])?;
             let expr = binary_expr(operands[0].expr.clone(), op, operands[1].expr.clone());
-            Typed::made(&label, &operands, Type::Boolean, expr, false)
+            Typed::made(label, &operands, Type::Boolean, expr, false)
         }
     }
 }
 
-/// The left side guards the right, as in `n <> 0 AND total / n > 5`. DataFusion would evaluate both for a whole batch.
+/// The left side [guards](guarded) the right.
 fn logical(left: Typed, op: Operator, right: Typed) -> Result<Typed> {
-    let (first, second) = (left.expr.clone(), right.expr.clone());
-    let expr = if right.may_fail {
-        let decisive = op == Operator::Or;
-        let unknown = binary_expr(lit(ScalarValue::Boolean(None)), op, second.clone());
-        let branches = vec![(lit(decisive).into(), lit(decisive).into()), (lit(!decisive).into(), second.into())];
-        Expr::Case(Case::new(Some(first.into()), branches, Some(unknown.into())))
-    } else {
-        binary_expr(first, op, second)
-    };
-    Typed::made(&op.to_string(), &[left, right], Type::Boolean, expr, false)
+    let second = if right.may_fail { guarded::mark(right.expr.clone()) } else { right.expr.clone() };
+    let expr = binary_expr(left.expr.clone(), op, second);
+    Typed::made(word_of(op), &[left, right], Type::Boolean, expr, false)
+}
+
+/// What goes into a meaning. How DataFusion prints an operator is no stored format.
+fn word_of(op: Operator) -> &'static str {
+    match op {
+        Operator::Eq => "=",
+        Operator::NotEq => "!=",
+        Operator::Lt => "<",
+        Operator::LtEq => "<=",
+        Operator::Gt => ">",
+        Operator::GtEq => ">=",
+        Operator::Plus => "+",
+        Operator::Minus => "-",
+        Operator::Multiply => "*",
+        Operator::Modulo => "%",
+        Operator::And => "AND",
+        Operator::Or => "OR",
+        Operator::IsDistinctFrom => "IS DISTINCT FROM",
+        Operator::IsNotDistinctFrom => "IS NOT DISTINCT FROM",
+        other => unreachable!("{other} has been refused, or respelt as a call"),
+    }
 }
 
 fn shift(time: Typed, op: Operator, interval: Typed) -> Result<Typed> {
@@ -320,7 +338,7 @@ fn shift(time: Typed, op: Operator, interval: Typed) -> Result<Typed> {
         Some(us) => cast(binary_expr(cast(time.expr.clone(), BIGINT.arrow()), op, lit(us)), Type::Timestamp.arrow()),
         None => binary_expr(time.expr.clone(), op, interval.expr.clone()),
     };
-    Typed::made(&op.to_string(), &[time, interval], Type::Timestamp, expr, false)
+    Typed::made(word_of(op), &[time, interval], Type::Timestamp, expr, false)
 }
 
 fn arithmetic(left: Typed, op: Operator, right: Typed) -> Result<Typed> {
@@ -336,7 +354,7 @@ fn arithmetic(left: Typed, op: Operator, right: Typed) -> Result<Typed> {
             let operands = vec![left.widen(Type::decimal(scales[0]))?, right.widen(Type::decimal(scales[1]))?];
             (Type::decimal(scales[0] + scales[1]), operands)
         }
-        _ => unify(&op.to_string(), vec![left, right])?,
+        _ => unify(word_of(op), vec![left, right])?,
     };
     let expr = binary_expr(operands[0].expr.clone(), op, operands[1].expr.clone());
     let expr = match kind {
@@ -344,5 +362,5 @@ fn arithmetic(left: Typed, op: Operator, right: Typed) -> Result<Typed> {
         Type::Decimal { .. } => cast(expr, kind.arrow()),
         _ => expr,
     };
-    Typed::made(&op.to_string(), &operands, kind, expr, true)
+    Typed::made(word_of(op), &operands, kind, expr, true)
 }

@@ -1,5 +1,6 @@
 //! Filters and computes columns for all the rows of a step at once, with DataFusion's physical expressions.
 
+use super::guarded::Guarded;
 use super::{NOW, Typed};
 use crate::refusal::Result;
 use crate::rows::arrays::{Cells, array_of};
@@ -73,6 +74,7 @@ impl Compiled {
         )?;
         let checked = expr.transform_up(|node| {
             Ok(match node.downcast_ref::<BinaryExpr>() {
+                Some(it) if let Some(guarded) = Guarded::of(it) => Transformed::yes(Arc::new(guarded) as _),
                 Some(it) => {
                     let checked =
                         BinaryExpr::new(it.left().clone(), *it.op(), it.right().clone()).with_fail_on_overflow(true);

@@ -82,15 +82,15 @@ impl Compiler {
         let matching = matching.map_err(|refusal| on.iter().chain(also).fold(refusal, |it, expr| it.near(expr)))?;
         if let Some((name, Changes { key, join_key, .. })) = &changing {
             // By any other column, a row that has changed would stay under its old value too.
-            let joined = BTreeSet::from_iter(conditions.keys[1].iter().map(|it| it.meaning));
-            if joined != key.iter().map(|it| it.slot.meaning).collect() {
+            let joined = BTreeSet::from_iter(conditions.keys[1].iter().map(|it| it.meaning.stored));
+            if joined != key.iter().map(|it| it.slot.meaning.stored).collect() {
                 let refusal = Refusal::new(format!(
                     "table {name} must be joined by the columns of its PRIMARY KEY, with values of their types, and by no \
                      others; use WHERE for those"
                 ));
                 return Err(on.iter().skip(1).fold(refusal, |it, expr| it.near(expr)));
             }
-            let column_of = |joined: &Typed| key.iter().find(|it| it.slot.meaning == joined.meaning);
+            let column_of = |joined: &Typed| key.iter().find(|it| it.slot.meaning.is_near(joined.meaning));
             join_key
                 .get_or_init(|| conditions.keys[1].iter().filter_map(column_of).map(|it| it.slot.clone()).collect());
         }
@@ -168,7 +168,7 @@ impl Compiler {
         output.set_slots(slots)?;
         output.history = [left.history, right.history].concat();
         output.redo(&site.scope)?;
-        conditions.others.iter().try_for_each(|it| output.filter_by(&site.scope, &plan.schema, it))?;
+        conditions.others.iter().try_for_each(|it| output.filter_by(&plan.schema, it))?;
         Ok(output)
     }
 }

@@ -73,7 +73,8 @@ impl Compiler {
                     return Ok(lowered.clone());
                 }
                 let scope = format!("{}.{}", site.statement, alias.alias.table());
-                let lowered = self.lower(&Site { scope, ..site.clone() }, &alias.input)?;
+                let mut lowered = self.lower(&Site { scope: scope.clone(), ..site.clone() }, &alias.input)?;
+                lowered.0.share(&scope)?;
                 self.subqueries.push((plan.clone(), lowered.clone()));
                 return Ok(lowered);
             }
@@ -87,7 +88,7 @@ impl Compiler {
                 }
                 let (mut relation, windowing) = self.lower(site, &filter.input)?;
                 for condition in conditions {
-                    relation.filter_by(&site.scope, filter.input.schema(), condition)?;
+                    relation.filter_by(filter.input.schema(), condition)?;
                 }
                 return Ok((relation, windowing));
             }

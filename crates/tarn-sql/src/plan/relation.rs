@@ -93,14 +93,20 @@ impl Relation {
     }
 
     /// The same for one that the author wrote, whose parts the next version may want to know.
-    pub fn filter_by(&mut self, scope: &str, schema: &DFSchema, condition: &Expr) -> Result<()> {
+    pub fn filter_by(&mut self, schema: &DFSchema, condition: &Expr) -> Result<()> {
         let typed = |expr: &Expr| Scope::typed(schema, &self.columns, expr);
         let (value, logic) = (typed(condition)?, Logic::read(condition, &typed)?);
-        let is_ambient = value.is_ambient();
         refuse_pending(&value).and_then(|()| self.filter(value)).map_err(|refusal| refusal.near(condition))?;
         self.filters.last_mut().expect("it has just been added").logic = logic;
-        // Each reader would otherwise make a draw of its own.
-        if is_ambient { self.settle(scope, &[], Keeping::All).map(drop) } else { Ok(()) }
+        Ok(())
+    }
+
+    /// Gets it ready for several readers, each of which would otherwise make a draw of its own.
+    pub fn share(&mut self, scope: &str) -> Result<()> {
+        if self.filters.iter().any(|it| it.value.is_ambient()) {
+            self.settle(scope, &[], Keeping::All)?;
+        }
+        Ok(())
     }
 
     /// Drops what has been computed from the slots, since the rows are about to wait.
@@ -129,12 +135,12 @@ impl Relation {
     }
 
     pub fn is_time(&self, column: &Typed) -> bool {
-        self.times.contains(&column.meaning)
+        self.times.iter().any(|time| time.is_near(column.meaning))
     }
 
     /// How far `column` is after the event time, if that is the same for all rows.
     pub fn offset_us(&self, column: &Typed) -> Option<i64> {
-        let edge = self.edges_us.iter().find(|(edge, _)| *edge == column.meaning);
+        let edge = self.edges_us.iter().find(|(edge, _)| edge.is_near(column.meaning));
         edge.map(|(_, offset_us)| *offset_us).or(self.is_time(column).then_some(0))
     }
 
@@ -142,7 +148,7 @@ impl Relation {
     pub fn period(&self, keys: &[Typed]) -> Option<Duration> {
         let periods =
             self.times.iter().flat_map(|time| functions::periods_of(*time)).chain(self.periods.iter().copied());
-        periods.filter(|(start, _)| keys.iter().any(|key| key.meaning == *start)).map(|(_, length)| length).min()
+        periods.filter(|(start, _)| keys.iter().any(|key| key.meaning.is_near(*start))).map(|(_, length)| length).min()
     }
 
     /// Fails unless `column` is the event time, which `what` needs.
@@ -169,17 +175,19 @@ impl Relation {
     /// The same, where each comes with the name that an error shows.
     pub fn settle_named(&mut self, scope: &str, wanted: Vec<(String, Typed)>, keeping: Keeping) -> Result<Vec<Slot>> {
         let (mut found, mut outputs) = (Vec::new(), Vec::<(Slot, Typed)>::new());
+        let all = Vec::from_iter(wanted.iter().map(|(_, it)| it.meaning).chain(self.slots.iter().map(|it| it.meaning)));
         for (name, value) in wanted {
             let meaning = Meaning::of(
                 if value.is_ambient() { format!("{scope}.{name}") } else { String::new() },
-                [value.meaning],
+                [value.meaning.among(all.iter().copied())],
             );
             let mut id =
                 value.slot_id().map_or_else(|| format!("{UNNAMED}{meaning} {}", value.kind.widened()), str::to_owned);
             let find =
                 |id: &str| self.slots.iter().chain(outputs.iter().map(|it| &it.0)).find(|it| *it.id == *id).cloned();
-            // Each draw is a new one.
-            while value.is_ambient() && find(&id).is_some() {
+            // Each draw is a new one, and an earlier stage may have given the id to a time that it has rounded.
+            let is_other = |it: Slot| value.is_ambient() || value.slot_id().is_none() && it.meaning != value.meaning;
+            while find(&id).is_some_and(is_other) {
                 id.push('\'');
             }
             found.push(find(&id).unwrap_or_else(|| {
@@ -211,9 +219,11 @@ impl Relation {
         let conditions = Vec::from_iter(filters.iter().map(|it| it.value.clone()));
         let program = Arc::new(Program::new(&self.slots, &conditions, &outputs, tags)?);
         let (scope, has_filters) = (scope.to_owned(), !filters.is_empty());
+        let constants = outputs.iter().filter(|(_, it)| it.expr.as_literal().is_some_and(|it| !it.is_null()));
         let effect = Effect {
             conditions: filters.iter().map(|it| it.logic.clone()).collect(),
             columns: outputs.iter().map(|(slot, it)| (slot.id.clone(), it.expr.clone())).collect(),
+            constants: constants.map(|(_, it)| it.meaning).collect(),
             ..Effect::default()
         };
         self.history.extend(filters.into_iter().filter(|it| !it.value.is_ambient()).map(Redo::Filter));
@@ -222,11 +232,7 @@ impl Relation {
             each_branch!(inputs.remove(0), |stream| {
                 let (program, name) = (program.clone(), builder.name(&scope, "select"));
                 let stream = stream.map_batch(&name, BatchSize::Step, move |rows, cx| program.run(rows, cx));
-                if has_filters {
-                    stream.filter(&builder.name(&scope, "where"), |row, _| row.time_us != DROPPED_US)
-                } else {
-                    stream
-                }
+                if has_filters { stream.convert_some(|row| (row.time_us != DROPPED_US).then_some(row)) } else { stream }
             })
         });
         Ok(())

@@ -85,7 +85,8 @@ impl Compiler {
             Statement::Table(table) => self.add_table(table)?,
             Statement::View { name, query } => {
                 let name = name.value.to_ascii_lowercase();
-                let (relation, columns) = self.query(&name, query)?;
+                let (mut relation, columns) = self.query(&name, query)?;
+                relation.share(&name)?;
                 self.declare(&name, relation, columns)?;
             }
             Statement::Insert { table, columns, query } => self.insert(&table, &columns, query)?,

@@ -31,6 +31,8 @@ pub struct Kept {
     pub words: String,
     /// What the next version must agree with, if it has the same thing.
     pub terms: BTreeMap<Term, String>,
+    /// Its definition, and the meaning of each of several aggregates that it keeps together.
+    pub contents: Vec<Meaning>,
     /// Whether rows, or what they come to, wait in it on their way to later stages.
     pub holds_rows: bool,
     /// The stages before it that hold rows.
@@ -96,6 +98,7 @@ impl Kept {
             stage: stage.to_owned(),
             words,
             terms: [(Term::Definition, definition.to_string())].into(),
+            contents: vec![definition],
             ..Kept::default()
         }
     }
@@ -140,7 +143,8 @@ impl Node {
         let mut paths = Vec::new();
         for (input, node) in self.inputs.iter().enumerate() {
             for mut path in node.paths() {
-                path.hops.push(Hop { effect: self.effect.clone(), input, holder: holder.clone() });
+                let stages = self.kept.iter().map(|it| it.stage.clone()).collect();
+                path.hops.push(Hop { effect: self.effect.clone(), input, stages, holder: holder.clone() });
                 paths.push(path);
             }
         }

@@ -186,9 +186,10 @@ impl Compiler {
         let keeping = if self.late_rows.is_some() { Keeping::All } else { Keeping::NoMore };
         let mut key_slots = input.settle(&site.scope, &wanted, keeping)?;
         let mut arguments = key_slots.split_off(keys.len()).into_iter();
-        let result = |name: &str, kind, meaning| {
-            let meaning = Meaning::of("group", [meaning, rows]);
-            Slot::new(&meaning.to_string(), name, kind, meaning)
+        let result = |name: &str, kind, meaning: Meaning| {
+            let [id, meaning] =
+                [meaning.among(calls.iter().map(|it| it.meaning)), meaning].map(|it| Meaning::of("group", [it, rows]));
+            Slot::new(&id.to_string(), name, kind, meaning)
         };
         let bounds = WINDOW_COLUMNS.map(|name| result(name, Type::Timestamp, Meaning::of(name, [])));
         let mut remaining_keys = key_slots.iter();
@@ -198,6 +199,7 @@ impl Compiler {
         let mut aggregates = Vec::<Aggregate>::new();
         for (call, field) in calls.iter().zip(&plan.schema.fields()[groups.len()..]) {
             let alias = site.aliases.get(field.name());
+            kept.contents.push(call.meaning);
             kept.terms.extend(alias.map(|alias| (Term::Aggregate(alias.clone()), call.meaning.to_string())));
             let aggregate = call.aggregate(
                 &mut arguments,

@@ -89,7 +89,7 @@ impl Slot {
             Type::Text => TEXT,
             _ => WORD,
         };
-        let tag = Meaning::of(format_args!("{id} {}", kind.widened()), []).0 as u32 & !FORM_MASK | form;
+        let tag = Meaning::of(format_args!("{id} {}", kind.widened()), []).stored as u32 & !FORM_MASK | form;
         Slot { tag, id: id.into(), name: name.into(), kind, meaning }.registered()
     }
 

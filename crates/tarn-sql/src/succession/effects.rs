@@ -1,6 +1,7 @@
 //! What each part of a plan does with the fields of a row, and so what comes of a field that a stored row lacks.
 
 use crate::expression::Typed;
+use crate::expression::functions::LABELLED;
 use crate::meaning::Meaning;
 use crate::refusal::Result;
 use crate::rows::Side;
@@ -16,6 +17,8 @@ use std::sync::Arc;
 pub struct Effect {
     pub conditions: Vec<Logic>,
     pub columns: Vec<(Arc<str>, Expr)>,
+    /// Of those columns that have one value, and not null.
+    pub constants: Vec<Meaning>,
     /// Each result, with all that it depends on.
     pub aggregates: Vec<(Arc<str>, Vec<Arc<str>>)>,
     /// Those of a window, or of each side of a join.
@@ -34,6 +37,8 @@ pub struct Hop {
     pub effect: Arc<Effect>,
     /// By which of its inputs the rows come.
     pub input: usize,
+    /// Those that keep state.
+    pub stages: Vec<String>,
     /// The stage in which they wait, if any.
     pub holder: Option<String>,
 }
@@ -74,11 +79,12 @@ impl Logic {
         Ok(match condition {
             Expr::BinaryExpr(BinaryExpr { op: op @ Operator::And, .. }) => Logic::All(parts(*op)?),
             Expr::BinaryExpr(BinaryExpr { op: op @ Operator::Or, .. }) => Logic::Any(parts(*op)?),
+            Expr::ScalarFunction(call) if call.name() == LABELLED => Logic::read(&call.args[0], typed)?,
             test => Logic::of(&typed(test)?),
         })
     }
 
-    fn meaning(&self) -> Meaning {
+    pub fn meaning(&self) -> Meaning {
         match self {
             Logic::Test(_, meaning) => *meaning,
             Logic::All(parts) => Meaning::of("all", parts.iter().map(Logic::meaning)),

@@ -6,21 +6,26 @@
 pub mod effects;
 mod names;
 pub mod routes;
+mod traits;
 
 use crate::plan::stream::{Kept, Term};
 use crate::rows::Side;
 use crate::syntax::UNNAMED;
+use names::Pairing;
 use routes::{Matching, Outline, Route, Rule};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tarn::Job;
 use tarn::interpreter::{Compiler, Hints, Plan, Renames};
+use traits::Traits;
 
 const DEFINITION: &str = "definition";
 /// Begins the name of the hint for each field of a stage's rows.
 const TYPE_OF: &str = "type of ";
 /// Begins the name of a hint that says which stage comes before its own.
 const AFTER: &str = "after ";
+/// Begins the name of the hint for each aggregate of a window that its author has named.
+const AGGREGATE: &str = "aggregate ";
 const HOLDS_ROWS: &str = "holds rows";
 /// Begins the name under which an output's routes are noted, and may be discarded.
 pub const INSERT_INTO: &str = "INSERT INTO ";
@@ -35,6 +40,7 @@ struct Version {
     kept: Vec<Kept>,
     outputs: BTreeMap<String, Vec<Route>>,
     discards: Vec<Discard>,
+    traits: BTreeMap<String, Traits>,
 }
 
 /// What a plan has beside its hints. A replay compares those, and may differ in these.
@@ -44,6 +50,8 @@ struct Notes {
     rules: BTreeMap<String, Vec<Rule>>,
     /// See [`Kept::meanings`].
     meanings: BTreeMap<String, BTreeMap<String, String>>,
+    #[serde(default)]
+    traits: BTreeMap<String, Traits>,
 }
 
 /// One version, and the plan of the one that it is to go on from.
@@ -59,14 +67,14 @@ pub fn declare(job: &Job, kept: &[Kept], outputs: BTreeMap<String, Vec<Route>>, 
     let of_stages = kept.iter().map(|it| (it.stage.clone(), hints_of(it).collect()));
     let of_outputs = outputs.iter().map(|(name, it)| (name.clone(), hint_of(it.iter().map(Route::stages))));
     job.note_hints(Hints::from_iter(of_stages.chain(of_outputs)));
-    job.compiled_by(Version { kept: kept.to_vec(), outputs, discards });
+    job.compiled_by(Version { kept: kept.to_vec(), traits: traits::find(kept, &outputs), outputs, discards });
 }
 
 fn name_of(term: &Term) -> String {
     match term {
         Term::Definition => DEFINITION.to_owned(),
         Term::TypeOf(column) => format!("{TYPE_OF}{column}"),
-        Term::Aggregate(name) => format!("aggregate {name}"),
+        Term::Aggregate(name) => format!("{AGGREGATE}{name}"),
     }
 }
 
@@ -99,17 +107,23 @@ impl Notes {
     }
 }
 
+impl Version {
+    fn kept(&self, stage: &str) -> Option<&Kept> {
+        self.kept.iter().find(|it| it.stage == stage)
+    }
+}
+
 impl Compiler for Version {
     fn notes(&self) -> serde_json::Value {
         let rules =
             self.outputs.iter().map(|(name, all)| (name.clone(), all.iter().map(|it| it.rule.clone()).collect()));
         let meanings =
             self.kept.iter().filter(|it| !it.meanings.is_empty()).map(|it| (it.stage.clone(), it.meanings.clone()));
-        Notes { rules: rules.collect(), meanings: meanings.collect() }.to_value()
+        Notes { rules: rules.collect(), meanings: meanings.collect(), traits: self.traits.clone() }.to_value()
     }
 
     fn rename(&self, former: &mut Plan) -> Renames {
-        let renames = names::find(&self.kept, former);
+        let renames = Pairing::new(self, former).renames(self, former);
         if !renames.is_empty() {
             names::apply(&renames, former);
         }
@@ -127,7 +141,7 @@ impl Compiler for Version {
 
 impl<'a> Upgrade<'a> {
     fn vet(&self) -> Result<(), String> {
-        let Upgrade { own: Version { kept, outputs, discards }, former, .. } = self;
+        let Upgrade { own: Version { kept, outputs, discards, .. }, former, .. } = self;
         if let Some(Discard { stage, version }) = discards.iter().find(|it| {
             it.version <= former.version
                 && self.is_inherited(&it.stage)
@@ -138,8 +152,12 @@ impl<'a> Upgrade<'a> {
                 former.version + 1
             ));
         }
+        let pairing = Pairing::new(self.own, former);
+        if let Some(reason) = pairing.doubtful.iter().find_map(|stage| self.find_doubt(stage)) {
+            return Err(reason);
+        }
         // Only a savepoint's stages have not been renamed by now.
-        if let Some((old, new)) = names::find(kept, former).iter().find(|(_, new)| self.kept(new).is_some()) {
+        if let Some((old, new)) = pairing.renames(self.own, former).iter().find(|(_, new)| self.kept(new).is_some()) {
             return Err(format!(
                 "{old} is now called {new}, since rules that name their stages alike are in another order. Start with the rules \
                  of the savepoint in their order, and any new ones after them, and then upgrade"
@@ -157,7 +175,7 @@ impl<'a> Upgrade<'a> {
     }
 
     fn kept(&self, stage: &str) -> Option<&'a Kept> {
-        self.own.kept.iter().find(|it| it.stage == stage)
+        self.own.kept(stage)
     }
 
     fn hint(&self, stage: &str, name: &str) -> Option<&'a String> {
@@ -241,6 +259,19 @@ impl<'a> Upgrade<'a> {
                     .get(1)
                     .is_some_and(|first| route.fills(first) && joins.iter().any(|it| it.stage == *first))
             })
+    }
+
+    /// Why `stage` may not take its namesake's state, or start without, though nothing shows which rule has had that.
+    fn find_doubt(&self, stage: &str) -> Option<String> {
+        let passes = |route: &Route| route.hops().iter().flat_map(|hop| &hop.stages).any(|it| it == stage);
+        let mut outputs = self.own.outputs.iter().filter(|(_, routes)| routes.iter().any(passes));
+        let (output, _) = outputs.find(|(output, _)| !self.is_discarded(output) && !self.is_discarded(stage))?;
+        Some(format!(
+            "several rules of {output} have a stage like {stage}, and so much has changed that nothing shows which has had which \
+             state. Change only one of them in each upgrade, or first give each a constant column such as its name. Or have them \
+             go by their order in the file, with {}",
+            self.discarding(output)
+        ))
     }
 
     /// Why the state of `stage` cannot be taken on.

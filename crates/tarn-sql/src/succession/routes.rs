@@ -3,8 +3,9 @@
 //! An output keeps nothing, and a rule has no name. So the rules of two versions are matched by their routes. Those that are
 //! alike have stayed, and the rest have been edited, added or dropped.
 
-use super::effects::{Clause, Harm, Harmed, Path};
+use super::effects::{Clause, Harm, Harmed, Hop, Path};
 use crate::expression::Typed;
+use crate::meaning::Meaning;
 use crate::rows::Slot;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,8 @@ pub struct Route {
     path: Path,
     /// The id of the slot that fills each of the output's columns.
     slots: Vec<(String, Arc<str>)>,
+    /// Of each of those columns, with its name.
+    pub meanings: Vec<Meaning>,
     pub rule: Rule,
 }
 
@@ -47,7 +50,12 @@ impl Route {
         });
         let conditions = path.hops.iter().flat_map(|hop| &hop.effect.conditions).map(|it| it.clause()).collect();
         let slots = columns.iter().map(|(name, (slot, _))| (name.clone(), slot.id.clone())).collect();
-        Route { path, slots, rule: Rule { conditions, columns: written.collect() } }
+        let meanings = columns.iter().map(|(name, (_, value))| Meaning::of(name, [value.meaning])).collect();
+        Route { path, slots, meanings, rule: Rule { conditions, columns: written.collect() } }
+    }
+
+    pub fn hops(&self) -> &[Hop] {
+        &self.path.hops
     }
 
     /// Its source, and then the stages in which its rows wait.

@@ -388,12 +388,42 @@ fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     })
 }
 
+/// How tightly it binds.
+fn rank_of(op: &BinaryOperator) -> u8 {
+    match op {
+        BinaryOperator::Or => 0,
+        BinaryOperator::And => 1,
+        BinaryOperator::Plus | BinaryOperator::Minus => 3,
+        BinaryOperator::Multiply | BinaryOperator::Modulo => 4,
+        _ => 2,
+    }
+}
+
+/// Labels an operand whose operator is below `rank`. The planner's names have no brackets, so it would give `(n + 1) * 2` and
+/// `n + 1 * 2` one name, and refuse to group by both.
+fn bracketed(operand: Expr, rank: u8) -> Expr {
+    match operand {
+        Expr::Nested(inner) => Expr::Nested(bracketed(*inner, rank).into()),
+        Expr::BinaryOp { ref op, .. } if rank_of(op) < rank => call(functions::LABELLED, [operand, Expr::value(Value::Null)]),
+        other => other,
+    }
+}
+
 fn respell(place: &mut Expr) {
     use BinaryOperator::{Divide, DuckIntegerDivide, StringConcat};
     let text = |text: String| Expr::value(Value::SingleQuotedString(text));
     *place = match std::mem::replace(place, Expr::value(Value::Null)) {
         Expr::BinaryOp { left, op: op @ (Divide | DuckIntegerDivide | StringConcat), right } => {
             call(&op.to_string(), [*left, *right])
+        }
+        Expr::BinaryOp { left, op, right } => {
+            // On the right, the same rank needs brackets too, unless the order makes no difference.
+            let own = rank_of(&op);
+            let of_right = own + u8::from(!matches!(op, BinaryOperator::And | BinaryOperator::Or));
+            Expr::BinaryOp { left: bracketed(*left, own).into(), op, right: bracketed(*right, of_right).into() }
+        }
+        Expr::UnaryOp { op: op @ UnaryOperator::Not, expr } => {
+            Expr::UnaryOp { op, expr: bracketed(*expr, rank_of(&BinaryOperator::Eq)).into() }
         }
         // The planner would call a function that DuckDB lacks.
         Expr::Trim { trim_where: Some(TrimWhereField::Both), trim_what, expr, trim_characters } => {
