@@ -7,6 +7,7 @@ export const whole = (number) => number.toLocaleString("en");
 export const short = (number) => SHORT.format(number).replace("K", "k");
 export const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const timeOfDay = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
+export const dateAndTime = (unixMs) => new Date(unixMs).toLocaleString("sv-SE");
 /** In UTC, since the records of a job may be from anywhere. No date is later than the year 9999. */
 export const eventTime = (us) => new Date(Math.min(us / 1000, 253_402_300_799_000)).toISOString().slice(0, 19).replace("T", " ");
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
@@ -22,5 +23,7 @@ export function bytes(count) {
 export function duration(ms) {
   if (ms < 1000) return `${Math.round(ms)} ms`;
   if (ms < 120_000) return `${Number((ms / 1000).toFixed(ms < 10_000 ? 1 : 0))} s`;
-  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+  // A lag shows by its seconds whether the job is catching up.
+  const [count, large, small] = ms < 7_200_000 ? [Math.round(ms / 1000), "min", "s"] : [Math.round(ms / 60_000), "h", "min"];
+  return `${Math.floor(count / 60)} ${large}${count % 60 > 0 ? ` ${count % 60} ${small}` : ""}`;
 }

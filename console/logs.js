@@ -29,9 +29,9 @@ function savepoint({ savepoint }, { now_unix_ms }) {
   return aside(savepoint.pinned ? "A savepoint is being taken, or just was, so no checkpoint is removed." : ended());
 }
 
-function checkpoints(newestFirst, { checkpoints, checkpoint }) {
+function checkpoints(newestFirst, { checkpoints, checkpoint, state }) {
   if (newestFirst.length === 0) return aside(checkpoints > 0 ? `The last is ${checkpoint}, from before this leader.` : "None yet.");
-  const unfinished = (checkpoint) => html("span.tag", checkpoint === newestFirst[0] ? "under way" : "given up");
+  const unfinished = (checkpoint) => html("span.tag", checkpoint === newestFirst[0] && state !== "failed" ? "under way" : "given up");
   const columns = {
     Began: (checkpoint) => timeOfDay(checkpoint.at_unix_ms),
     "#Took": (checkpoint) => (checkpoint.duration_ms === null ? unfinished(checkpoint) : duration(checkpoint.duration_ms)),

@@ -61,6 +61,7 @@ async function refresh() {
     const failures = (it) => it?.takeovers + it?.rollbacks;
     if (view.trouble || failures(status) !== failures(view.status)) view.killTrouble = null;
     if (status.state === "running" && isLed && (view.stale || view.status?.state !== "running")) forgetRefusal();
+    if (view.status && status.job !== view.status.job) forgetAnswer();
     [view.status, view.trouble, view.askedAtMs, view.answeredAtMs] = [status, null, null, Date.now()];
     if (isLed) view.ledAtMs = view.answeredAtMs;
     if (!view.status.workers.some((worker) => worker.name === view.chosen.worker)) delete view.chosen.worker;

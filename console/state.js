@@ -22,7 +22,9 @@ export async function askForState(event) {
   ask.disabled = true;
   try {
     const response = await post("state", JSON.stringify({ stage: stage.value, key: key.value }));
-    const answer = JSON.parse(await response.text(), keepDigits);
+    const text = await response.text();
+    const answer = JSON.parse(text, keepDigits);
+    const [, shown] = fieldsOf(JSON.parse(numbered(text), keepDigits)).find(([field]) => field === "state");
     const { state, also, truncated, cut, worker, role } = answer;
     const name = ({ key, type }) => [html("code", JSON.stringify(key)), type && ` (${type})`];
     const whose = [html("b", answer.stage), " for ", name(answer)];
@@ -30,7 +32,7 @@ export async function askForState(event) {
       byId("answer"),
       aside([whose, `, as of cut ${cut}, from the ${role} on ${worker} at ${timeOfDay(Date.now())}.`]),
       also?.map((other) => aside(["The same text could be ", name(other), ", which has state too. Give text in quotes, or use tarn state --type."])),
-      html("pre", indent(state)),
+      html("pre", indent(shown)),
       state.value === null && aside("No value is stored: either the stage has never had this key, or its value is the default, such as 0."),
       truncated && aside("There may be more; see tarn state --limit."),
     );
@@ -45,11 +47,20 @@ function keepDigits(_, value, context) {
   return typeof value === "number" && context?.source ? JSON.rawJSON(context.source) : value;
 }
 
-/** JSON in which whatever fits on a line is on one. */
+/** Puts a number before each field's name. An object would sort names that look like numbers, and keep one of two that are alike. */
+function numbered(json) {
+  return json.replace(/"((?:[^"\\]|\\.)*")(:?)/g, (text, rest, colon, place) => (colon ? `"${place} ${rest}:` : text));
+}
+
+const fieldsOf = (object) => Object.entries(object).map(([field, part]) => [field.replace(/^\d+ /, ""), part]);
+
+/** A value whose fields are numbered, as JSON in which whatever fits on a line is on one. With no margin, it all is. */
 function indent(value, margin = "") {
-  const line = JSON.stringify(value);
-  if (margin.length + line.length <= LINE_CHARACTERS || !"[{".includes(line[0])) return line;
-  const name = (field) => (Array.isArray(value) ? "" : `${JSON.stringify(field)}: `);
-  const parts = Object.entries(value).map(([field, part]) => `${margin}  ${name(field)}${indent(part, `${margin}  `)}`);
-  return `${line[0]}\n${parts.join(",\n")}\n${margin}${line.at(-1)}`;
+  if (value === null || typeof value !== "object" || JSON.isRawJSON?.(value)) return JSON.stringify(value);
+  const [open, close] = Array.isArray(value) ? "[]" : "{}";
+  const name = (field, space) => (open === "[" ? "" : `${JSON.stringify(field)}:${space}`);
+  const line = `${open}${fieldsOf(value).map(([field, part]) => name(field, "") + indent(part, null))}${close}`;
+  if (margin === null || margin.length + line.length <= LINE_CHARACTERS) return line;
+  const parts = fieldsOf(value).map(([field, part]) => `${margin}  ${name(field, " ")}${indent(part, `${margin}  `)}`);
+  return `${open}\n${parts.join(",\n")}\n${margin}${close}`;
 }

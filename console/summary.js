@@ -2,7 +2,7 @@
 
 import { BASE, Refusal } from "./api.js";
 import { bar, byId, html, places, show } from "./dom.js";
-import { bytes, counted, duration, short, sum, timeOfDay, whole } from "./format.js";
+import { bytes, counted, dateAndTime, duration, short, sum, timeOfDay, whole } from "./format.js";
 import { NOTABLE_LAG_MS, isHeard, measuredVertices } from "./known.js";
 
 const TONES = { running: "good", failed: "bad", stopped: "calm", cancelled: "calm" };
@@ -82,7 +82,7 @@ function recoveries({ takeovers, rollbacks, handovers }) {
 
 function models({ models = [] }) {
   return models.map(({ name, version, file, set_at_unix_ms: at, workers_behind: behind }) => {
-    const note = behind > 0 ? `${counted(behind, "worker")} yet to confirm` : `${file}, ${at === null ? "the job's own" : `set at ${timeOfDay(at)}`}`;
+    const note = behind > 0 ? `${counted(behind, "worker")} yet to confirm` : `${file}, ${at === null ? "the job's own" : `set at ${dateAndTime(at)}`}`;
     return figure(`Model ${name}`, version, note, behind > 0 && "warn");
   });
 }

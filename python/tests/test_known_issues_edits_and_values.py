@@ -51,12 +51,11 @@ def test_two_rules_with_one_window_keep_their_open_windows_when_they_change_plac
     assert alerts == [("large", 1200), ("many", 2)]
 
 
-@known_issue("upgrades-702")
 def test_a_cast_to_milliseconds_rounds_only_its_own_column(tmp_path: Path) -> None:
     sql = """CREATE TABLE o (rounded TIMESTAMP, exact TIMESTAMP);
         INSERT INTO o SELECT CAST(note AS TIMESTAMP(3)), CAST(note AS TIMESTAMP) FROM t;"""
     rounded, exact = "2024-01-01T09:01:00Z", "2024-01-01T09:00:59.9997Z"
-    expect(row_of(tmp_path, sql, exact), [rounded, exact], symptom=[rounded, rounded])
+    assert row_of(tmp_path, sql, exact) == [rounded, exact]
 
 
 def test_a_time_without_seconds_can_be_cast(tmp_path: Path) -> None:
@@ -64,14 +63,12 @@ def test_a_time_without_seconds_can_be_cast(tmp_path: Path) -> None:
     assert row_of(tmp_path, sql, "2024-01-01 12:00") == ["2024-01-01T12:00:00Z"]
 
 
-@known_issue("upgrades-707")
 def test_a_hundred_rules_may_compare_a_time_with_the_clock(tmp_path: Path) -> None:
     rule = "INSERT INTO o SELECT cents + 1 FROM t WHERE card = {} AND at < now();".format
     (tmp_path / "job.sql").write_text(TABLE + "CREATE TABLE o (n BIGINT);" + "".join(map(rule, range(100))))
     command = ["tarn", "sql", "check", str(tmp_path / "job.sql")]
     done = subprocess.run(command, env={"PATH": str(PROGRAMS)}, capture_output=True, text=True)
-    outcome = "too many stages" if "has 254 stages before it" in done.stderr else done.returncode
-    expect(outcome, 0, symptom="too many stages")
+    assert done.returncode == 0, done.stderr
 
 
 SERVED = """

@@ -5,7 +5,6 @@ Each takes a minute or a gigabyte, which would starve the tests beside it. So th
 
 import json
 import os
-import resource
 import signal
 import struct
 import subprocess
@@ -20,7 +19,7 @@ from typing import Any
 
 import pytest
 from known_issues import expect, known_issue, script
-from support import PROGRAMS, Launcher
+from support import Launcher
 
 pytestmark = pytest.mark.skipif(os.environ.get("HEAVY_TESTS") != "1", reason="it needs HEAVY_TESTS=1")
 
@@ -322,19 +321,3 @@ def test_a_rescale_of_large_rows_stays_within_memory(tmp_path: Path) -> None:
         job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism=3")
         peak_mib = int(job.about_worker("status").split("VmHWM:")[1].split()[0]) >> 10
         expect("over" if peak_mib > 2 * PROMISED_MIB else "within", "within", symptom="over")
-
-
-@known_issue("services-502")
-def test_views_that_each_add_a_check_to_a_flag_are_planned_in_little_memory(tmp_path: Path) -> None:
-    view = "CREATE VIEW v{0} AS SELECT n, n / 100 > {0} OR flagged AS flagged FROM v{1};"
-    views = "CREATE VIEW v0 AS SELECT n, false AS flagged FROM events;" + "".join(
-        view.format(it + 1, it) for it in range(24)
-    )
-    (tmp_path / "job.sql").write_text(f"{EVENTS}{views} INSERT INTO out SELECT n FROM v24 WHERE flagged")
-    done = subprocess.run(
-        [PROGRAMS / "tarn-sql", tmp_path / "job.sql", "describe"],
-        capture_output=True,
-        text=True,
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (3 << 30, 3 << 30)),
-    )
-    expect(done.stderr[:17], "", symptom="memory allocation")

@@ -95,7 +95,8 @@ def test_each_rule_keeps_its_own_state_wherever_it_stands(rehearsal: Rehearsal, 
 
 
 def test_a_row_that_has_waited_meets_the_new_condition_too(rehearsal: Rehearsal) -> None:
-    job = f"{TABLES} INSERT INTO o SELECT id, count(*) {FRAME.format(1)} AS n FROM t WHERE card = {{}};".format
+    rule = f"INSERT INTO o SELECT id, count(*) {FRAME.format(1)} AS n FROM t WHERE card = {{}};"
+    job = f"{TABLES} SET while_filling = 'partial'; {rule}".format
     assert change(rehearsal, job(0), job(1) + advised(rehearsal, job(0), job(1))) == [(0, 1), (5, 1), (7, 2)]
 
 
@@ -125,3 +126,48 @@ def test_a_rule_that_is_split_or_merged_across_waiting_rows_is_refused(rehearsal
         assert "would miss the rows that wait in v.by-card, or get them twice" in change(rehearsal, *versions)
     # Its constant shows that this one is another rule.
     assert (6, 1) in change(rehearsal, one, two + rule(1, "t WHERE card = 0"))
+
+
+ALIKE = {
+    "frame": f"SELECT id, count(*) {FRAME.format(1)} * 100 + {{0}} FROM t",
+    "named frame": f"SELECT {{0}}, count(*) {FRAME.format(1)} AS n FROM t",
+    "threshold": f"SELECT id, n FROM (SELECT id, count(*) {FRAME.format(1)} AS n FROM t) WHERE n > {{0}}",
+    "join": f"SELECT v.id, {{0}} FROM t v {LATER}",
+    "window": "SELECT card, sum(id + {0}) FROM t GROUP BY card, date_trunc('hour', at)",
+}
+
+
+def thrice(rehearsal: Rehearsal, *versions: str) -> Any:
+    """Like `change`, for three versions that get three rows each."""
+    orders: list[Any] = []
+    for index, sql in enumerate(versions):
+        orders.append({"restart" if index else "start": {"sql": TABLES + sql, "parallelism": 1}})
+        orders += [{"send": [message("t", it, card=it % 2)]} for it in range(3 * index, 3 * index + 3)]
+    reply = rehearsal.run([*orders, "end"])
+    return reply.get("error") or sorted(reply["outputs"]["o"])
+
+
+@pytest.mark.parametrize("kind", ALIKE)
+@pytest.mark.parametrize("joint", ["; INSERT INTO o ", " UNION ALL "])
+def test_rules_whose_stages_are_alike_keep_their_own_state_in_any_order(rehearsal: Rehearsal, kind: str, joint: str) -> None:
+    old, new = ALIKE[kind].format(1), ALIKE[kind].format(2)
+    first, after, before = (f"INSERT INTO o {joint.join(it)};" for it in [[old], [old, new], [new, old]])
+    expected = thrice(rehearsal, first, after, after)
+    assert isinstance(expected, list)
+    assert thrice(rehearsal, first, after, before) == thrice(rehearsal, first, before, after) == expected
+
+
+def test_rules_that_are_alike_are_refused_if_nothing_shows_which_is_which(rehearsal: Rehearsal) -> None:
+    def job(*thresholds: int) -> str:
+        return TABLES + "".join(f"INSERT INTO o {ALIKE['threshold'].format(it)};" for it in thresholds)
+
+    assert "nothing shows which has had which state" in change(rehearsal, job(0, 1), job(3, 2))
+    assert advised(rehearsal, job(0, 1), job(3, 2)) == "DISCARD STATE 'INSERT INTO o' IN VERSION 1;"
+    assert (7, 4) in change(rehearsal, job(0, 1), job(3, 2) + advised(rehearsal, job(0, 1), job(3, 2)))
+    assert (7, 4) in change(rehearsal, job(0, 1), job(3, 0))
+
+
+def test_the_refusal_names_the_window_of_the_rule_that_has_gone(rehearsal: Rehearsal) -> None:
+    one, other = (f"INSERT INTO o {ALIKE['window'].format(it)};" for it in [1, 2])
+    first, second = TABLES + one + other, TABLES + other
+    assert change(rehearsal, first, second + advised(rehearsal, first, second)) == [(0, 20), (1, 24)]

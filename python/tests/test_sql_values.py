@@ -1,8 +1,10 @@
 """SQL's words and functions give what DuckDB's do, also for the values that random queries seldom meet."""
 
 import json
+import subprocess
 import sys
 import unicodedata
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -10,6 +12,7 @@ import duckdb
 import pytest
 import test_sql
 from sql_oracle.cases import Rehearsal
+from support import PROGRAMS
 from test_sql import outputs
 
 rehearsal = test_sql.rehearsal
@@ -121,3 +124,47 @@ def test_an_avro_schema_may_name_its_types(monkeypatch: pytest.MonkeyPatch) -> N
 
     assert complaint(", timestamp_unit = 'ms'") == "None"
     assert "column at is TIMESTAMP, which does not fit the type long" in complaint("")
+
+
+EVENTS = "CREATE TABLE t (n BIGINT, s TEXT, at TIMESTAMP, WATERMARK FOR at AS at);"
+
+
+def test_views_that_each_add_a_check_to_a_flag_are_planned_in_little_memory(tmp_path: Path) -> None:
+    view = "CREATE VIEW v{0} AS SELECT n, n / 100 > {0} OR flagged AS flagged FROM v{1};".format
+    views = "CREATE VIEW v0 AS SELECT n, false AS flagged FROM t;" + "".join(view(it + 1, it) for it in range(24))
+    rule = "CREATE TABLE o (n BIGINT); INSERT INTO o SELECT n FROM v24 WHERE flagged"
+    (tmp_path / "job.sql").write_text(EVENTS + views + rule)
+    command = ["prlimit", f"--as={3 << 30}", str(PROGRAMS / "tarn-sql"), str(tmp_path / "job.sql"), "describe"]
+    subprocess.run(command, capture_output=True, check=True)
+
+
+@pytest.mark.parametrize("keys", [("(n + 1) * 2", "n + 1 * 2"), ("n - (n - 1)", "n - n - 1"), ("(n > 0 OR n = 0) AND n = 0", "n > 0 OR n = 0 AND n = 0")])
+def test_keys_that_differ_only_in_their_brackets_can_be_grouped_by_together(rehearsal: Rehearsal, keys: tuple[str, str]) -> None:
+    query = "SELECT ({0})::INT, ({1})::INT FROM t GROUP BY date_trunc('hour', \"at\"), {0}, {1}".format(*keys)
+    rows = outputs(rehearsal, f"{EVENTS} CREATE TABLE o (a INT, b INT); INSERT INTO o {query}", [{"n": 5, "at": "2024-01-01"}])
+    expected = duckdb.sql(f"WITH t AS (SELECT 5 AS n, TIMESTAMP '2024-01-01' AS \"at\") {query}").fetchall()
+    assert [(it["a"], it["b"]) for it in rows["o"]] == expected
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT a, b FROM v",
+        "SELECT max(a), max(b) FROM v GROUP BY date_trunc('hour', at)",
+        "SELECT a, b FROM v GROUP BY date_trunc('hour', at), b, a",
+        "SELECT max(a) OVER w + INTERVAL '0' DAY, max(b) OVER w + INTERVAL '0' DAY FROM v WINDOW w AS (ORDER BY at ROWS 1 PRECEDING)",
+        "SELECT max(a), max(b) FROM (SELECT * FROM v UNION ALL SELECT * FROM v) GROUP BY date_trunc('hour', at::TIMESTAMP(3))",
+    ],
+)
+def test_a_cast_to_milliseconds_is_not_taken_for_the_exact_one(rehearsal: Rehearsal, query: str) -> None:
+    view = "CREATE VIEW v AS SELECT at, s::TIMESTAMP(3) AS a, s::TIMESTAMP AS b FROM t;"
+    sql = f"{EVENTS} {view} CREATE TABLE o (a TIMESTAMP, b TIMESTAMP); INSERT INTO o {query}"
+    rows = outputs(rehearsal, sql, [{"s": "2024-01-01 09:00:59.9997", "at": "2024-01-01"}])["o"]
+    assert rows == [{"a": "2024-01-01T09:01:00Z", "b": "2024-01-01T09:00:59.9997Z"}]
+
+
+def test_the_meanings_of_operators_and_literals_are_those_that_released_jobs_have_stored(tmp_path: Path) -> None:
+    tests = "n = 1 AND n <> 2 OR n < 3 AND n <= 4 OR n > 5.5 AND n >= -6 OR s IS DISTINCT FROM 'a' OR true IS NOT DISTINCT FROM NULL"
+    total = f"sum((n + 1 - 2) * 3 % 4) FILTER (WHERE {tests}) OVER (ORDER BY at ROWS 1 PRECEDING)"
+    (tmp_path / "job.sql").write_text(f"{EVENTS} CREATE TABLE o (n BIGINT); INSERT INTO o SELECT {total} FROM t")
+    assert "o.sum-416297 " in subprocess.check_output([PROGRAMS / "tarn-sql", tmp_path / "job.sql", "stages"], text=True)

@@ -1,6 +1,8 @@
 """`tarn tail` finds one key's messages, in the launcher's log and in Kafka."""
 
+import base64
 import json
+import struct
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -64,3 +66,14 @@ def test_in_kafka(tmp_path: Path) -> None:
                     assert json.loads(following.stdout.readline())["value"] == COUNT + 1
                 finally:
                     following.kill()
+
+
+def test_a_number_is_sought_in_one_order_of_bytes(tmp_path: Path) -> None:
+    with launch(tmp_path, 'job = tarn.Job("copy"); job.source("in", int).sink("out")') as job:
+        job.await_protection()
+        keys = {it: base64.b64encode(struct.pack(">i", it)).decode() for it in (256, 65536)}
+        job.tarn("send", "in", input="".join(json.dumps({"key_base64": keys[it], "value": it}) + "\n" for it in keys))
+        job.lines("in", 2)
+        for flags, expected in ([], 256), (["--little-endian"], 65536):
+            shown = job.tarn("tail", "in", "--no-follow", "--key", "256", *flags).splitlines()
+            assert [json.loads(it)["value"] for it in shown] == [expected]

@@ -31,7 +31,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tarn_connectors::{Limits, Message, StartingOffsets, StreamId, Table, TokenProvider};
-use tarn_protocol::{Topology, Vertex, VertexId, Watermark};
+use tarn_protocol::{TaskId, Topology, Vertex, VertexId, Watermark};
 use tarn_state::State;
 
 /// A job, ready to run.
@@ -51,6 +51,18 @@ pub trait Program: Send + Sync {
     /// Gives the stages of `former` the names that they have in this job, and says which have changed, from old to new. Only a
     /// compiler, which makes names up, changes any.
     fn rename(&self, former: &mut Plan) -> Renames;
+
+    /// The tasks of `former` whose metas say how far it has read, if a compiler wants to know.
+    fn sources_in(&self, former: &Plan) -> Vec<TaskId>;
+
+    /// Why it cannot go on from `former` after all, given the stages' metas of [those tasks](Program::sources_in).
+    fn vet_past(&self, former: &Plan, metas: &[bytes::Bytes]) -> Result<(), String>;
+
+    /// Whether some stage will lack what `former`, which has been renamed, has read.
+    fn opens_gaps(&self, former: &Plan) -> bool;
+
+    /// What its stages lack then, and until when. It takes the same metas.
+    fn gaps_after(&self, former: &Plan, renames: &Renames, metas: &[bytes::Bytes]) -> Result<Vec<u8>, String>;
 
     /// What [`Folder::set_sieves`](tarn_state::Folder::set_sieves) needs, for the states that its tasks have adopted a share of.
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve>;

@@ -8,10 +8,11 @@ use bytes::Bytes;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyFloat, PyString};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyFloat, PyString, PyType};
 use std::sync::OnceLock;
 use std::time::Duration;
-use tarn::features::{Feature, Featured, Features, Number, Range, WhileFilling};
+use tarn::features::{Amount, Feature, Featured, Features, Range, WhileFilling};
 
 #[derive(FromPyObject)]
 pub enum GivenRange {
@@ -56,16 +57,33 @@ fn getter<V>(function: Function, convert: fn(&Bound<'_, PyAny>) -> PyResult<V>) 
     move |record| python(|py| convert(&function.read(py, record)).or_fail(py))
 }
 
-fn number(value: &Bound<'_, PyAny>) -> PyResult<Option<Number>> {
+fn number(value: &Bound<'_, PyAny>) -> PyResult<Option<Amount>> {
     if value.is_none() {
         Ok(None)
-    } else if !value.is_instance_of::<PyFloat>()
-        && let Ok(integer) = value.extract::<i64>().map(i128::from).or_else(|_| value.extract())
+    } else if value.is_instance_of::<PyFloat>() {
+        value.extract().map(|float| Some(Amount::Float(float)))
+    } else if let Ok(integer) = value.extract::<i64>().map(i128::from).or_else(|_| value.extract()) {
+        Ok(Some(Amount::Integer(integer)))
+    } else if value.is_instance(decimal_class(value.py())?)?
+        && let Some(exact) = decimal(value)
     {
-        Ok(Some(Number::Integer(integer)))
+        Ok(Some(exact))
     } else {
-        value.extract().map(|float| Some(Number::Float(float)))
+        value.extract().map(|float| Some(Amount::Float(float)))
     }
+}
+
+fn decimal_class(py: Python<'_>) -> PyResult<&Bound<'_, PyType>> {
+    static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    CLASS.import(py, "decimal", "Decimal")
+}
+
+/// If it is finite, and its digits fit in 128 bits.
+fn decimal(value: &Bound<'_, PyAny>) -> Option<Amount> {
+    let (sign, digits, exponent): (u8, Vec<u8>, i32) = value.call_method0("as_tuple").ok()?.extract().ok()?;
+    let digits = digits.into_iter().try_fold(0i128, |sum, digit| sum.checked_mul(10)?.checked_add(digit.into()))?;
+    let digits = digits.checked_mul(10i128.checked_pow(exponent.max(0).unsigned_abs())?)?;
+    Some(Amount::Decimal(if sign == 0 { digits } else { -digits }, exponent.min(0).unsigned_abs().try_into().ok()?))
 }
 
 /// Values are the same if they are the same key. pandas has NaN for a missing value of any type. A NaN of any class
@@ -121,11 +139,12 @@ pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyR
     let featured = move |py: Python<'_>, Featured { record, features }: Featured<Record>| {
         let names = names.get_or_init(|| features.iter().map(|(name, _)| PyString::new(py, name).unbind()).collect());
         let values = PyDict::new(py);
-        for (name, (_, value)) in names.iter().zip(features.iter()) {
+        for (name, (_, value)) in names.iter().zip(features.amounts()) {
             let value = match value {
-                Some(Number::Integer(wide)) if let Ok(narrow) = i64::try_from(wide) => narrow.into_bound_py_any(py),
-                Some(Number::Integer(wide)) => wide.into_bound_py_any(py),
-                _ => value.map(Number::to_f64).into_bound_py_any(py),
+                Some(Amount::Integer(wide)) if let Ok(narrow) = i64::try_from(wide) => narrow.into_bound_py_any(py),
+                Some(Amount::Integer(wide)) => wide.into_bound_py_any(py),
+                Some(Amount::Decimal(digits, scale)) => decimal_class(py)?.call1((format!("{digits}e-{scale}"),)),
+                _ => value.map(Amount::to_f64).into_bound_py_any(py),
             };
             values.set_item(name, value?)?;
         }

@@ -16,7 +16,8 @@ pub struct Meaning {
 
 impl Meaning {
     pub fn of(words: impl fmt::Display, parts: impl IntoIterator<Item = Meaning>) -> Meaning {
-        let (mix, hash) = (|hash, part: u64| xxh3_64_with_seed(&part.to_le_bytes(), hash), xxh3_64(words.to_string().as_bytes()));
+        let (mix, hash) =
+            (|hash, part: u64| xxh3_64_with_seed(&part.to_le_bytes(), hash), xxh3_64(words.to_string().as_bytes()));
         parts.into_iter().fold(Meaning { stored: hash, exact: hash }, |own, part| Meaning {
             stored: mix(own.stored, part.stored),
             exact: mix(own.exact, part.exact),

@@ -21,6 +21,7 @@ pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinte
 pub use crate::encoding::is_sampling;
 pub use crate::serving::IdType;
 pub use crate::task::key_types::{KeyType, Map, vet_map_key};
+pub use crate::upgrade::gaps::{Extent, Gaps, Opening, Past, gap_end_us};
 pub use tarn_plan::program::{Hints, Plan, Renames};
 pub use tarn_plan::query::Reading;
 
@@ -120,6 +121,15 @@ pub trait Compiler: Send + Sync + 'static {
 
     /// Whether a stage that is discarded could go on with the records that wait in its namesake.
     fn can_use_records(&self, stage: &str, former: &Plan) -> bool;
+
+    /// Whether the job has a source of this name.
+    fn is_source(&self, stage: &str) -> bool;
+
+    /// What its stages will lack as it goes on from `former`.
+    fn openings(&self, former: &Plan) -> Vec<Opening>;
+
+    /// Like [`vet`](Self::vet), for what earlier upgrades have left open.
+    fn vet_past(&self, former: &Plan, past: &Past) -> Result<(), String>;
 }
 
 /// Leaves a function that has no way to return an error. The record becomes a dead letter, or else stops the job.
@@ -193,9 +203,16 @@ impl<T: Data, K: 'static> Stream<T, K> {
         self.convert_into(move |record| [convert(record)])
     }
 
-    /// The same, but it may leave records out.
+    /// Like [`convert`](Self::convert), but it may leave records out.
     pub fn convert_some<U: Data>(self, convert: impl Fn(T) -> Option<U> + Send + Sync + 'static) -> Stream<U, K> {
         self.convert_into(convert).after_a_choice()
+    }
+
+    /// Has `tarn state` show as `present` says each value of this type that `stage` keeps.
+    pub fn present_state<S: Data>(&self, stage: &str, present: impl Fn(&S) -> Box<RawValue> + Send + Sync + 'static) {
+        let views = &mut self.graph.borrow_mut().views;
+        let view = views.get_mut(stage).expect("the stage has state");
+        view.presenters.push(Box::new(move |value| value.downcast_ref().map(&present)));
     }
 
     fn convert_into<U: Data, I: IntoIterator<Item = U>>(

@@ -1,7 +1,7 @@
 """One seed's upgrades: a job is edited twice while rows wait in all its stages, and DuckDB runs each of its versions.
 
 A row that is near an upgrade may follow either version. It comes once if both give it, and never if neither does. Each of its
-values is one version's, though a new column may be null. Only what a refusal has named is excused.
+values is one version's, though a new column may be null, and so may a frame that is filling. Only what a refusal has named is excused.
 """
 
 import copy
@@ -10,7 +10,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from datetime import datetime, timedelta
+from datetime import timedelta
 from random import Random
 from typing import Any
 
@@ -18,13 +18,13 @@ import duckdb
 import pyarrow
 
 from .cases import Rehearsal
-from .versions import EDITS, NEVER_REFUSED, Dialect, Edit, Version, first_version
+from .versions import EDITS, NEVER_REFUSED, START, Dialect, Edit, Version, first_version
 
-START = datetime(2024, 1, 1)
 # Each version runs for so long, and no row waits for as long as the second.
 PHASE_S, NEAR_S = 270, 110
 PHASES, KEYS = 3, 9
 STREAMS = ["shop", "web", "cards", "disputes"]
+BOUNDS: list[Dialect] = ["surest", "least", "whole"]
 # A table, a label and an id.
 Identity = tuple[str, str, int]
 Rows = dict[Identity, dict[str, Any]]
@@ -68,9 +68,10 @@ def refusal_of(rehearsal: Rehearsal, former: Version, job: Version) -> str | Non
     return refusal
 
 
-def edited(random: Random, former: Version) -> tuple[Edit, Version]:
+def edited(random: Random, former: Version, start_s: int) -> tuple[Edit, Version]:
     while True:
         edit, job = random.choice(EDITS), copy.deepcopy(former)
+        job.start_s = start_s
         try:
             edit(random, job)
         except IndexError:
@@ -78,9 +79,9 @@ def edited(random: Random, former: Version) -> tuple[Edit, Version]:
         return edit, job
 
 
-def next_phase(random: Random, rehearsal: Rehearsal, former: Version) -> Phase:
+def next_phase(random: Random, rehearsal: Rehearsal, former: Version, start_s: int) -> Phase:
     """Edits the job, and adds what the refusals advise. If they advise nothing, the job stays as it was."""
-    edit, job = edited(random, former)
+    edit, job = edited(random, former, start_s)
     phase = Phase(job, edit.__name__)
     while refusal := refusal_of(rehearsal, former, job):
         assert edit not in NEVER_REFUSED and "job.sql" not in refusal, f"{phase.edit}: {refusal}\n{job.sql()}"
@@ -95,7 +96,8 @@ def next_phase(random: Random, rehearsal: Rehearsal, former: Version) -> Phase:
         overs = [*job.overs.items(), *(("total", it.over) for it in job.rules if it.over)]
         for name, over in overs:
             over.has_lost_rows |= phase.loses_rows or bool(phase.excused_tables)
-            over.has_started_empty |= phase.loses_rows or f".{name}" in refusal
+            if phase.loses_rows or f".{name}" in refusal:
+                over.started_s = start_s
     return phase
 
 
@@ -131,7 +133,7 @@ def answer(database: duckdb.DuckDBPyConnection, job: Version, dialect: Dialect) 
 
 
 def faults(phases: list[Phase], answers: list[list[Rows]], outputs: dict[str, list[str]]) -> Iterator[str]:
-    """`answers` has for each phase its rows with the least frames and with whole ones."""
+    """`answers` has for each phase its rows in each of the `BOUNDS`."""
     written = defaultdict[Identity, list[dict[str, Any]]](list)
     for table, texts in outputs.items():
         for row in map(json.loads, texts):
@@ -139,29 +141,30 @@ def faults(phases: list[Phase], answers: list[list[Rows]], outputs: dict[str, li
                 yield f"a row is late: {row}"
             else:
                 written[table, str(row.pop("label")), row.pop("id") or 0].append(row)
-    windows = {rule.table for phase in phases for rule in phase.job.windows()}
-    for identity in sorted({*written, *(it for _, whole in answers for it in whole)}):
-        table, _, id = identity
+    windows = {rule.table for phase in phases for rule in phase.job.rules if rule.is_windowed}
+    for identity in sorted({*written, *(it for *_, whole in answers for it in whole)}):
+        table, label, id = identity
         second, rows = id if table in windows else id // 10, written[identity]
         near = [it for it in range(len(phases)) if it * PHASE_S - NEAR_S <= second < (it + 1) * PHASE_S + NEAR_S]
         if any(table in phases[it].excused_tables for it in near[1:]):
             continue
         is_whole = not any(phases[it].loses_rows for it in near[1:])
         bounds = [[side.get(identity) for side in answers[it]] for it in near]
-        if len(rows) > 1 or (not rows and is_whole and all(least is not None for least, _ in bounds)):
+        if len(rows) > 1 or (not rows and is_whole and all(surest is not None for surest, *_ in bounds)):
             yield f"{identity} has come {len(rows)} times"
-        elif rows and all(whole is None for _, whole in bounds):
+        elif rows and all(whole is None for *_, whole in bounds):
             yield f"{identity} has come, and no version gives it"
         elif rows and is_whole:
             old_names = {name for it in phases[near[0]].job.rules if it.table == table for name in it.names()}
             # A new window lacks the rows that were read before it.
-            is_partial = table in windows and not old_names
+            is_new = all(it.label != label.split()[0] for it in phases[near[0]].job.rules)
+            is_partial = table in windows and is_new and phases[0].job.takes_partial
             for name, value in rows[0].items():
                 spans = [
-                    ((least or {}).get(name, 0), whole[name]) for least, whole in bounds if whole and name in whole
+                    ((least or {}).get(name, 0), whole[name]) for _, least, whole in bounds if whole and name in whole
                 ]
                 if value is None:
-                    is_right = name not in old_names
+                    is_right = name not in old_names or any(it and it.get(name, 0) is None for it, *_ in bounds)
                 else:
                     is_right = any((is_partial or low <= value) and value <= high for low, high in spans)
                 if not is_right:
@@ -180,12 +183,12 @@ def check(seeds: range) -> tuple[list[str], Counter[str]]:
                 database.execute(f"CREATE OR REPLACE TABLE {stream} AS FROM given")
             try:
                 while len(phases) < PHASES:
-                    phases.append(next_phase(random, rehearsal, phases[-1].job))
+                    phases.append(next_phase(random, rehearsal, phases[-1].job, len(phases) * PHASE_S))
             except AssertionError as error:
                 complaints.append(f"seed {seed}: {error}")
                 continue
             reply = rehearsal.run(orders_of(random, phases, messages))
-            answers = [[answer(database, it.job, "least"), answer(database, it.job, "whole")] for it in phases]
+            answers = [[answer(database, it.job, dialect) for dialect in BOUNDS] for it in phases]
             if complaint := reply.get("error") or next(faults(phases, answers, reply["outputs"]), None):
                 texts = "\n\n".join(it.job.sql() for it in phases)
                 complaints.append(f"seed {seed}: after {[it.edit for it in phases[1:]]}, {complaint}\n{texts}")

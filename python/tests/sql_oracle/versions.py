@@ -1,17 +1,21 @@
 """Random jobs in which rows wait in every kind of stage, and the small edits that make their next versions.
 
-All amounts are positive, and a condition only asks for a sum or a count to be above something. So a frame that has started
-empty gives a value between the row's own and the true one, and no row that the true one would not.
+All amounts are positive, and a condition only asks for a sum or a count to be above something. So a frame that lacks rows gives
+no row that the true one would not. Where a job takes partial values, they are between the row's own and the true one.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from datetime import datetime, timedelta
 from random import Random
 from typing import Literal
 
-# Tarn's text, or DuckDB's with whole frames, or DuckDB's with only the row itself in the frames that have started empty.
-Dialect = Literal["tarn", "whole", "least"]
-FRAMES = ["RANGE INTERVAL '10' SECOND PRECEDING", "RANGE INTERVAL '30' SECOND PRECEDING", ", id ROWS 3 PRECEDING"]
+# Tarn's text, or DuckDB's with the most or the least that each frame may give, or with null wherever that is allowed too.
+Dialect = Literal["tarn", "whole", "least", "surest"]
+START = datetime(2024, 1, 1)
+# Each with its range in seconds. The longest is still filling at the next upgrade.
+FRAMES = {f"RANGE INTERVAL '{it}' SECOND PRECEDING": it for it in [10, 30, 400]} | {", id ROWS 3 PRECEDING": 0}
+DISPUTED = "base s JOIN disputes d ON d.payment = s.id AND d.ts BETWEEN s.ts AND s.ts + INTERVAL '30' SECOND"
 ARGUMENTS = ["1", "{cents}", "{cents} * 2", "CASE WHEN {watched} THEN {cents} ELSE 1 END"]
 FILTERS = ["{shop} = 0", "{shop} <> 0", "{cents} > 20", "{watched}"]
 LAG = "WATERMARK FOR ts AS ts - INTERVAL '10' SECOND"
@@ -22,20 +26,31 @@ class Over:
     argument: str
     key: str
     frame: str
-    has_started_empty: bool = False
+    # The second at which an upgrade has last started it empty.
+    started_s: int | None = None
     has_lost_rows: bool = False
 
-    def text(self, dialect: Dialect) -> str:
-        # A frame that goes by the number of rows does not get over a loss in any given time.
-        if dialect != "tarn" and self.has_lost_rows and "ROWS" in self.frame:
-            return "0" if dialect == "least" else "9999"
-        # The tasks of an earlier sort stop at different times, so the first rows of a new frame have gaps.
-        if dialect == "whole" and self.has_started_empty and "ROWS" in self.frame:
-            return "9999"
-        if dialect == "least" and self.has_started_empty:
-            # A row that has waited behind a union has the former version's list.
-            return "1" if "{watched}" in self.argument else self.argument
-        return f"sum({self.argument}) OVER (PARTITION BY {self.key} ORDER BY ts {self.frame})"
+    def text(self, dialect: Dialect, takes_partial: bool) -> str:
+        window = f"OVER (PARTITION BY {self.key} ORDER BY ts {self.frame})"
+        whole, range_s = f"sum({self.argument}) {window}", FRAMES[self.frame]
+        is_partial = self.started_s is not None and (takes_partial or self.has_lost_rows)
+        if dialect == "tarn":
+            return whole
+        if dialect == "surest":
+            least = self.text("least", takes_partial)
+            if self.started_s is None or takes_partial:
+                return least
+            start = f"TIMESTAMP '{START + timedelta(seconds=self.started_s + range_s)}'"
+            is_full = f"ts >= {start}" if range_s else f"count(*) FILTER (ts >= {start}) {window} = 4"
+            return f"CASE WHEN {is_full} THEN {least} END"
+        # A frame that is long, or goes by the number of rows, does not get over a loss near the upgrade.
+        if self.has_lost_rows and range_s not in (10, 30):
+            return "0" if dialect == "least" else "99999"
+        if dialect == "whole":
+            # The tasks of an earlier sort stop at different times, so the first rows of a new frame have gaps.
+            return "99999" if is_partial and not range_s else whole
+        # A row that has waited behind a union has the former version's list.
+        return ("1" if "{watched}" in self.argument else self.argument) if is_partial else whole
 
 
 @dataclass
@@ -50,15 +65,15 @@ class Rule:
     over: Over | None = None
     is_windowed: bool = False
 
-    def text(self, dialect: Dialect) -> str:
-        columns = self.columns | ({"total": self.over.text(dialect)} if self.over else {})
+    def text(self, dialect: Dialect, takes_partial: bool) -> str:
+        columns = self.columns | ({"total": self.over.text(dialect, takes_partial)} if self.over else {})
         listed = "".join(f", {text} AS {name}" for name, text in columns.items())
         if not self.is_windowed:
             return f"SELECT id, '{self.label}' AS label{listed} FROM {self.view} WHERE {self.condition}"
         minute = "date_trunc('minute', ts)"
         return (
-            f"SELECT minute({minute}) * 60 + 30 AS id, CAST({{card}} AS TEXT) AS label{listed} FROM {self.view} "
-            f"GROUP BY {{card}}, {minute} HAVING {self.condition}"
+            f"SELECT minute({minute}) * 60 + 30 AS id, '{self.label} ' || CAST({{card}} AS TEXT) AS label{listed} "
+            f"FROM {self.view} GROUP BY {{card}}, {minute} HAVING {self.condition}"
         )
 
     def names(self) -> list[str]:
@@ -78,6 +93,8 @@ class Version:
     levels: list[str]
     dispute_join: str
     rules: list[Rule]
+    takes_partial: bool
+    start_s: int = 0
     serial: int = 0
     discards: list[str] = field(default_factory=list)
 
@@ -85,7 +102,7 @@ class Version:
         watched = f"card IN ({', '.join(str(3 * it) for it in range(250))}, {self.watched_count})"
         listed = ", ".join(f"{watched if it == 'watched' else it} AS {name}" for it, name in self.names.items())
         streams = ["shop", "web"] if self.is_union else ["shop"]
-        overs = "".join(f", {over.text(dialect)} AS {name}" for name, over in self.overs.items())
+        overs = "".join(f", {over.text(dialect, self.takes_partial)} AS {name}" for name, over in self.overs.items())
         kept, columns, joins = f"id IS NOT NULL AND {self.condition}", "", ""
         for index, key in enumerate(self.lookups):
             columns += "".join(f", c{index}.{it} AS {it}{index}" for it in self.levels)
@@ -105,7 +122,7 @@ class Version:
         return {name: text.format(**self.names) for name, text in views.items()}
 
     def query(self, rule: Rule, dialect: Dialect) -> str:
-        return rule.text(dialect).format(**self.names)
+        return rule.text(dialect, self.takes_partial).format(**self.names)
 
     def sql(self) -> str:
         def declared(names: list[str]) -> str:
@@ -114,6 +131,7 @@ class Version:
         paid = declared([it for it in self.names if it != "watched"])
         statements = [
             "SET late_rows = 'late'",
+            *["SET while_filling = 'partial'"] * self.takes_partial,
             *(f"CREATE TABLE {it} (id BIGINT{paid}, ts TIMESTAMP, {LAG})" for it in ["shop", "web"]),
             f"CREATE TABLE cards (card BIGINT{declared(self.levels)}, ts TIMESTAMP, {LAG})",
             f"CREATE TABLE disputes (payment BIGINT, ts TIMESTAMP, {LAG})",
@@ -127,17 +145,20 @@ class Version:
         self.serial += 1
         return f"{word}{self.serial}"
 
+    def alone(self) -> list[Rule]:
+        """The rules that have tables of their own. The first rule is never edited."""
+        return [it for it in self.rules[1:] if it.table == it.label and sum(it.table == other.table for other in self.rules) == 1]
+
     def readers(self) -> list[Rule]:
-        """The rules that can name the columns with `OVER`, and have tables of their own. The first rule is never edited."""
-        alone = [it for it in self.rules[1:] if sum(other.table == it.table for other in self.rules) == 1]
-        return [it for it in alone if it.view != "base" and not it.is_windowed and not it.over]
+        """Those of them that can name the columns with `OVER`."""
+        return [it for it in self.alone() if it.view != "base" and not it.is_windowed]
 
     def windows(self) -> list[Rule]:
-        return [it for it in self.rules if it.is_windowed]
+        return [it for it in self.alone() if it.is_windowed]
 
 
 def random_over(random: Random) -> Over:
-    return Over(random.choice(ARGUMENTS), random.choice(["{card}", "{card}", "{shop}"]), random.choice(FRAMES))
+    return Over(random.choice(ARGUMENTS), random.choice(["{card}", "{card}", "{shop}"]), random.choice(list(FRAMES)))
 
 
 def above(random: Random, value: str) -> str:
@@ -149,6 +170,15 @@ def random_rule(random: Random, job: Version, kind: str) -> Rule:
     if kind == "window":
         view, columns = random.choice(["base", "scored"]), {"owed": "coalesce(sum({cents}), 0)"}
         return Rule(name, name, view, above(random, "count(*)").replace("30", "0"), columns, is_windowed=True)
+    # The rules of each of these three kinds share a table, and their stages may have one definition.
+    if kind == "total":
+        owed = random.choice(["count(*)", "sum({cents})", "max({cents})"])
+        return Rule("totals", name, "base", f"{owed} > 0", {"owed": owed + " + 0"}, is_windowed=True)
+    if kind == "pair":
+        return Rule("pairs", name, DISPUTED, random.choice(FILTERS), {})
+    if kind == "alert" and (twins := [it for it in job.rules if it.over]) and random.random() < 0.6:
+        twin = random.choice(twins)
+        return replace(twin, label=name, over=twin.over and Over(twin.over.argument, twin.over.key, twin.over.frame))
     if kind == "alert":
         return Rule("alerts", name, "base", random.choice(FILTERS), {}, over=random_over(random))
     condition = random.choice(["true", "{watched}", above(random, random.choice(list(job.overs)))])
@@ -166,9 +196,11 @@ def first_version(random: Random) -> Version:
         levels=["level"],
         dispute_join=random.choice(["", "JOIN", "LEFT JOIN"]),
         rules=[Rule("tap", "tap", "joined", "true", {})],
+        takes_partial=random.random() < 0.3,
     )
     job.rules += [random_rule(random, job, it) for it in ["scored", "joined", "window"]]
-    job.rules += [random_rule(random, job, "alert") for _ in range(random.randint(0, 2))]
+    for kind in random.choices(["alert", "alert", "total", "pair"], k=random.randint(0, 5)):
+        job.rules.append(random_rule(random, job, kind))
     return job
 
 
@@ -177,7 +209,7 @@ def first_version(random: Random) -> Version:
 
 def new_over(random: Random, job: Version) -> str:
     name = job.fresh("over")
-    job.overs[name] = replace(random_over(random), has_started_empty=True)
+    job.overs[name] = replace(random_over(random), started_s=job.start_s)
     return name
 
 
@@ -200,9 +232,9 @@ def add_a_tables_column(random: Random, job: Version) -> None:
 
 
 def add_a_rule(random: Random, job: Version) -> None:
-    rule = random_rule(random, job, random.choice(["scored", "joined", "window", "alert", "alert"]))
+    rule = random_rule(random, job, random.choice(["scored", "joined", "window", "alert", "alert", "total", "pair"]))
     if rule.over:
-        rule.over.has_started_empty = True
+        rule.over.started_s = job.start_s
     job.rules.insert(random.randint(1, len(job.rules)), rule)
 
 
@@ -213,6 +245,11 @@ def move_columns(random: Random, job: Version) -> None:
 
 def move_rules(random: Random, job: Version) -> None:
     job.rules[1:] = random.sample(job.rules[1:], len(job.rules) - 1)
+
+
+def add_a_rule_and_move_all(random: Random, job: Version) -> None:
+    add_a_rule(random, job)
+    move_rules(random, job)
 
 
 def change_a_condition(random: Random, job: Version) -> None:
@@ -300,6 +337,7 @@ NEVER_REFUSED: list[Edit] = [
     add_a_rule,
     move_columns,
     move_rules,
+    add_a_rule_and_move_all,
     change_a_condition,
     widen_a_condition,
 ]

@@ -89,6 +89,9 @@ pub trait Inheriting {
     /// Comes after the last legacy, also for a task that has had none.
     fn end_inheriting(&mut self, former: &Plan, heirs: &BTreeSet<String>);
 
+    /// Then it is given what [`Program::gaps_after`](super::Program::gaps_after) gave, if the job opens any.
+    fn note_gaps(&mut self, gaps: &[u8]) -> Result<(), Failure>;
+
     /// Shows `put` each row of one task of a stopped job that other tasks of this vertex would inherit, until it answers
     /// false. A row comes with the index of its heir, or with none if all need it.
     fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure>;

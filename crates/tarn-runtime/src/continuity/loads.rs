@@ -19,6 +19,7 @@ pub async fn vet_start(job: &Job, record: &Record) -> Result<(), Refusal> {
         return vet(job, &BTreeSet::new(), None, |_| false).await;
     }
     if record.progress.phase.is_at_stopping_point() && record.progress.halt.is_none() {
+        super::gaps::vet(job, record).await?;
         return vet_succession(job, &plan_of(record.job_of_checkpoint())?).await;
     }
     Ok(())

@@ -4,6 +4,7 @@ pub mod deletions;
 mod earlier_output;
 pub mod ends;
 pub mod former_sinks;
+pub mod gaps;
 pub mod input_check;
 pub mod loads;
 pub mod reload;

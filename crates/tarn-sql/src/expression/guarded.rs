@@ -28,7 +28,9 @@ impl Guarded {
     /// If the right side has the [`mark`].
     pub fn of(both: &BinaryExpr) -> Option<Guarded> {
         let right = both.right().downcast_ref::<NotExpr>()?.arg().downcast_ref::<NotExpr>()?.arg();
-        both.op().is_logic_operator().then(|| Guarded { sides: vec![both.left().clone(), right.clone()], op: *both.op() })
+        both.op()
+            .is_logic_operator()
+            .then(|| Guarded { sides: vec![both.left().clone(), right.clone()], op: *both.op() })
     }
 }
 

@@ -4,10 +4,11 @@ use super::exact_sum::ExactSum;
 use crate::expression::Typed;
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
-use crate::rows::{Row, Slot, Value, double_of};
+use crate::rows::{Row, Slot, Value, double_of, text};
 use crate::types::{BIGINT, DIGITS_MAX, Type};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use tarn::interpreter::fail_record;
@@ -214,6 +215,11 @@ impl Aggregate {
             (_, Value::Wide(wide)) => Share::Exact(wide),
             (_, Value::Text(_)) => unreachable!("text is not summed"),
         }
+    }
+
+    /// Its name and its value, for `tarn state`.
+    pub fn shown(&self, total: &Total) -> (&str, Box<RawValue>) {
+        (&self.result.name, text::shown(self.finish(total), self.result.kind))
     }
 
     pub fn finish<'a>(&self, Total { count, rest }: &'a Total) -> Result<Option<Value<'a>>, Error> {

@@ -11,6 +11,7 @@ use crate::rows::debezium::Changes;
 use crate::rows::text::{Key, key_of};
 use crate::rows::{Row, Side, Slot};
 use crate::succession::effects::Effect;
+use crate::succession::filling::{Lack, Lacks};
 use crate::syntax::{AS_OF, UNNAMED};
 use datafusion_common::tree_node::{Transformed, TreeNode};
 use datafusion_common::{Column, DFSchemaRef};
@@ -144,12 +145,17 @@ impl Compiler {
                 .collect(),
         };
         let slots = [left.slots, right.slots].concat();
-        let mut kept = Kept::new(&stage, words, rows).holding(&slots);
+        let mut kept = Kept { reach: matching.reach(), ..Kept::new(&stage, words, rows).holding(&slots) };
         if is_as_of {
             kept.has_table = true;
             kept.table_sources = &right.node.sources(true) - &left.node.sources(false);
         }
+        let given = [&left.node.lacks, &right.node.lacks];
+        let of_keys = given.iter().zip(&keys).map(|(lacks, own)| lacks.of_slots(own.iter().map(|it| &it.id)));
+        let lack = of_keys.fold(Lack::of(&stage).and(&given[1].rows), |lack, it| lack.and(&it));
+        let unmatched = is_left.then(|| lack.clone());
         let effect = Effect {
+            lacks: Some(Lacks::joined(given, lack, matching.reach().unwrap_or_default())),
             keys: keys.iter().map(|own| own.iter().map(|it| it.id.clone()).collect()).collect(),
             has_table: is_as_of,
             ..Effect::default()
@@ -157,10 +163,11 @@ impl Compiler {
         let node = Node::new(vec![left.node, right.node], vec![kept], effect, move |builder, inputs| {
             let sides = inputs.into_iter().zip(matching.shifts_us()).zip(&keys).map(|((flow, shift_us), keys)| {
                 let shift = move |row: Row| Row { time_us: row.time_us + shift_us as u64, ..row };
-                if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }.key_by(keys)
+                if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }
+                    .key_by(builder, keys)
             });
             let Ok(sides) = <[_; 2]>::try_from(Vec::from_iter(sides)) else { unreachable!("a join has two sides") };
-            Flow::keyed(matching.build(builder, &stage, sides, keys[1].clone(), exists, is_left))
+            Flow::keyed(matching.build(builder, &stage, sides, keys[1].clone(), exists, unmatched.as_ref()))
         });
 
         let mut output =
@@ -180,8 +187,13 @@ impl Matching {
             let kept = "each key's last right row, for good, and other rows until the watermark passes them";
             return ("as of".to_owned(), kept.to_owned());
         };
-        let longest = Duration::from_micros(least_us.unsigned_abs().max(most_us.unsigned_abs()));
-        (format!("join {least_us} {most_us}"), format!("the rows of both sides, for {}", spoken(longest)))
+        let longest = spoken(self.reach().unwrap_or_default());
+        (format!("join {least_us} {most_us}"), format!("the rows of both sides, for {longest}"))
+    }
+
+    fn reach(self) -> Option<Duration> {
+        let Matching::Interval(least_us, most_us) = self else { return None };
+        Some(Duration::from_micros(least_us.unsigned_abs().max(most_us.unsigned_abs())))
     }
 
     /// The stage's bounds have 0 between them. To get that, one side is taken to be later than it is.
@@ -189,7 +201,7 @@ impl Matching {
         if let Matching::Interval(least_us, most_us) = self { [least_us.max(0), (-most_us).max(0)] } else { [0, 0] }
     }
 
-    /// If `exists` is given, a right row that lacks that tag is a deletion.
+    /// If `exists` is given, a right row that lacks that tag is a deletion. A left join has what its `unmatched` rows depend on.
     fn build(
         self,
         builder: &Builder,
@@ -197,8 +209,9 @@ impl Matching {
         [left, right]: [Stream<Row, Key>; 2],
         right_keys: Vec<Slot>,
         exists: Option<u32>,
-        is_left: bool,
+        unmatched: Option<&Lack>,
     ) -> Stream<Row, Key> {
+        let is_left = unmatched.is_some();
         let Matching::Interval(least_us, most_us) = self else {
             let changes = right.convert(move |row| Change {
                 key: key_of(&row, &right_keys),
@@ -215,9 +228,15 @@ impl Matching {
         let [left_shift_us, right_shift_us] = self.shifts_us();
         let offset_us = left_shift_us - right_shift_us;
         let [before, after] = [offset_us - least_us, most_us - offset_us].map(|it| Duration::from_micros(it as u64));
-        let (rows, late) = if is_left {
+        let (rows, late) = if let Some(lack) = unmatched.map(|it| builder.heeded(it)) {
             let (pairs, late) = left.left_interval_join(stage, right, before, after);
-            (pairs.convert(|pair| joined(&pair.left, pair.right.as_ref(), pair.time_us)), late)
+            // Its match may be among the rows that the join has missed.
+            let is_doubtful = move |left: &Row| lack.spoils(left.time_us.saturating_sub(least_us.unsigned_abs()));
+            let rows = pairs.convert_some(move |pair| {
+                (pair.right.is_some() || !is_doubtful(&pair.left))
+                    .then(|| joined(&pair.left, pair.right.as_ref(), pair.time_us))
+            });
+            (rows, late)
         } else {
             let (pairs, late) = left.interval_join(stage, right, before, after);
             (pairs.convert(|pair| joined(&pair.left, Some(&pair.right), pair.event_time_us())), late)

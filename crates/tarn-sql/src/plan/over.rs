@@ -9,9 +9,10 @@ use super::{Compiler, Site, spoken};
 use crate::expression::{Scope, Typed, duration_of};
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
-use crate::rows::text::Key;
+use crate::rows::text::{Key, shown, shown_object};
 use crate::rows::{Row, Slot};
 use crate::succession::effects::Effect;
+use crate::succession::filling::{Lack, WITHHELD};
 use crate::syntax::{UNNAMED, split_place};
 use datafusion_common::{DFSchema, ScalarValue};
 use datafusion_expr::expr::WindowFunction;
@@ -20,13 +21,15 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tarn::collections::ListState;
+use tarn::collections::{ListState, ValueState};
 use tarn::interpreter::fail_record;
 use tarn::{Accumulator, Rolling, Stream, TimerContext};
 
 const PERIODS: &str = "Add a period to PARTITION BY, such as date_trunc('day', time) or the window_start of a TUMBLE";
 const SHARES: ListState<Share> = ListState::new("frame");
 const EARLIER: ListState<Option<Scalar>> = ListState::new("earlier");
+/// The end of a gap, and how many of a key's rows have come after it, until those fill its frame.
+const SINCE_GAP: ValueState<(u64, usize)> = ValueState::new("since gap");
 
 #[derive(Clone, Copy)]
 enum Frame {
@@ -45,6 +48,8 @@ struct Stage {
     frame: Frame,
     /// If each key has rows only for this long.
     period: Option<Duration>,
+    /// Of its input.
+    lack: Lack,
 }
 
 /// One call with `OVER`.
@@ -119,7 +124,8 @@ impl Compiler {
         let sort = Some(stage.clone());
         input.node = Node::new(vec![input.node.clone()], vec![kept], Effect::default(), move |builder, mut inputs| {
             let ties = ties.clone();
-            let (sorted, late) = inputs.remove(0).key_by(&keys).sort_by_time(&stage, move |row| tie_of(row, &ties));
+            let (sorted, late) =
+                inputs.remove(0).key_by(builder, &keys).sort_by_time(&stage, move |row| tie_of(row, &ties));
             builder.late(&stage, late);
             Flow::keyed(sorted)
         });
@@ -132,7 +138,7 @@ impl Compiler {
         let wanted = Vec::from_iter(columns.iter().filter_map(|it| it.call.needed().cloned()));
         let mut arguments = input.settle(&site.scope, &wanted, Keeping::All)?.into_iter();
         let (mut results, mut kept, mut stages) = (Vec::<(usize, Typed)>::new(), Vec::new(), Vec::new());
-        let mut effect = Effect::default();
+        let (mut effect, mut lacks) = (Effect::default(), input.node.lacks.clone());
         for Column { index, alias, call, frame } in columns {
             let meaning = Meaning::of(frame.definition(), [call.meaning, order, input.rows]);
             if let Some((_, same)) = results.iter().find(|it| it.1.meaning == meaning && alias.is_none()) {
@@ -146,11 +152,16 @@ impl Compiler {
             let slot = Slot::new(&format!("{stage} {meaning}"), &name, call.result, meaning);
             results.push((index, Typed::of_slot(&slot)));
             input.set_slots([&input.slots[..], std::slice::from_ref(&slot)].concat())?;
-            kept.push(Kept { sort: sort.clone(), ..Kept::new(&stage, frame.words(call.function, period), meaning) });
+            let (words, reach) = (frame.words(call.function, period), frame.reach(period));
+            kept.push(Kept { sort: sort.clone(), reach: Some(reach), ..Kept::new(&stage, words, meaning) });
             let aggregate = call.aggregate(&mut arguments, slot);
-            effect.aggregates.push(aggregate.reading(&ordered_by));
-            stages.push(Stage { name: stage, aggregate, frame, period });
+            let (result, read) = aggregate.reading(&ordered_by);
+            let lack = Lack::of(&stage).and(&lacks.rows).and(&lacks.of_slots(&read));
+            lacks.slots.insert(result.clone(), lack.reaching(reach));
+            effect.aggregates.push((result, read));
+            stages.push(Stage { name: stage, aggregate, frame, period, lack });
         }
+        effect.lacks = Some(lacks);
         input.node = Node::new(vec![input.node.clone()], kept, effect, move |builder, mut inputs| {
             Flow::keyed(stages.iter().fold(inputs.remove(0).into_keyed(), |stream, it| it.build(builder, stream)))
         });
@@ -259,6 +270,12 @@ impl Frame {
         }
     }
 
+    /// How far back it looks. A number of rows can go back by any time, and what follows cannot wait for that.
+    fn reach(self, period: Option<Duration>) -> Duration {
+        let range = if let Frame::Range(range) = self { Some(range) } else { None };
+        range.into_iter().chain(period).min().unwrap_or_default()
+    }
+
     fn words(self, function: Function, period: Option<Duration>) -> String {
         let (name, how_long) = (function.name(), period.map_or("good".to_owned(), spoken));
         match self {
@@ -274,16 +291,49 @@ impl Frame {
 
 impl Stage {
     fn build(&self, builder: &Builder, sorted: Stream<Row, Key>) -> Stream<Row, Key> {
-        let (own, name) = (self.clone(), &self.name);
+        let (own, name) = (Stage { lack: builder.heeded(&self.lack), ..self.clone() }, &self.name);
+        let (aggregate, kind) = (self.aggregate.clone(), self.aggregate.result.kind);
         let Frame::Range(range) = self.frame else {
-            return sorted.process_with_timers(name, move |row, count, cx| [own.count(row, count, cx)], forget);
+            let rows = sorted.process_with_timers(name, move |row, count, cx| [own.count(row, count, cx)], forget);
+            let is_lag = matches!(self.frame, Frame::Lag(_));
+            rows.present_state(name, move |total: &Option<Total>| {
+                shown_object(total.iter().filter(|_| !is_lag).map(|it| aggregate.shown(it)))
+            });
+            rows.present_state(name, move |it: &Option<Scalar>| shown(Ok(it.as_ref().map(Scalar::value)), kind));
+            return if is_lag { rows.queryable(EARLIER) } else { rows };
         };
         let sharer = self.aggregate.clone();
         let (totals, late) = sorted.rolling_of_sorted::<Total, Share>(name, range, move |row| sharer.share(row));
         builder.late(name, late);
-        totals.try_map(&builder.name(name, "result"), move |Rolling { record, aggregates }, _| {
+        totals.present_state(name, move |total| shown_object([aggregate.shown(total)]));
+        totals.try_map(&builder.name(name, "result"), move |Rolling { record, aggregates }, cx| {
+            if own
+                .lack
+                .spoils(record.time_us.saturating_sub(range.as_micros() as u64).max(own.period_start_us(&record)))
+            {
+                cx.count(WITHHELD);
+                return Ok(record);
+            }
             Ok(record.with(own.aggregate.result.tag, own.aggregate.finish(&aggregates[0])?))
         })
+    }
+
+    fn period_start_us(&self, row: &Row) -> u64 {
+        self.period.map_or(0, |period| row.time_us - row.time_us % period.as_micros() as u64)
+    }
+
+    /// Whether a frame that goes by the number of rows has all that it should. A new key looks like one whose rows were missed.
+    fn is_full(&self, row: &Row, cx: &mut TimerContext<Key>) -> bool {
+        let Some(end_us) = self.lack.end_us().filter(|end_us| *end_us >= self.period_start_us(row)) else {
+            return true;
+        };
+        let (Frame::Rows(needed) | Frame::Lag(needed)) = self.frame else { return false };
+        let mut since_gap = cx.value(SINCE_GAP);
+        let count = since_gap.get().filter(|it| it.0 == end_us).map_or(0, |it| it.1);
+        if row.time_us > end_us && count < needed {
+            since_gap.set(&(end_us, count + 1));
+        }
+        row.time_us > end_us && count >= needed
     }
 
     /// For the frames that go by the number of rows.
@@ -291,13 +341,16 @@ impl Stage {
         if let (None, Some(period)) = (&total, self.period) {
             cx.set_event_timer_at_us(row.time_us.saturating_add(period.as_micros() as u64));
         }
-        let (total, tag) = (total.get_or_insert_default(), self.aggregate.result.tag);
+        let (total, tag, is_full) = (total.get_or_insert_default(), self.aggregate.result.tag, self.is_full(&row, cx));
+        if !is_full {
+            cx.count(WITHHELD);
+        }
         match self.frame {
             Frame::Lag(count) => {
                 let mut earlier = cx.list(EARLIER);
                 let lagging = if earlier.len() >= count { earlier.pop_front().flatten() } else { None };
                 earlier.push(&self.aggregate.argument(&row).map(Scalar::from));
-                return row.with(tag, lagging.as_ref().map(Scalar::value));
+                return row.with(tag, lagging.as_ref().filter(|_| is_full).map(Scalar::value));
             }
             Frame::Rows(count) => {
                 let (share, mut shares) = (self.aggregate.share(&row), cx.list(SHARES));
@@ -309,6 +362,9 @@ impl Stage {
             }
             Frame::AllRows | Frame::Range(_) => total.add_for_good(&self.aggregate.share(&row)),
         }
+        if !is_full {
+            return row;
+        }
         row.with(tag, self.aggregate.finish(total).unwrap_or_else(|error| fail_record(error.to_string())))
     }
 }
@@ -318,5 +374,6 @@ fn forget(total: &mut Option<Total>, cx: &mut TimerContext<Key>) -> Option<Row> 
     *total = None;
     cx.list(EARLIER).clear();
     cx.list(SHARES).clear();
+    cx.value(SINCE_GAP).clear();
     None
 }

@@ -11,7 +11,7 @@ use crate::expression::program::{DROPPED_US, Program};
 use crate::expression::{Scope, Typed, functions};
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
-use crate::rows::Slot;
+use crate::rows::{Slot, message_key};
 use crate::succession::effects::{Effect, Logic};
 use crate::syntax::UNNAMED;
 use crate::types::Type;
@@ -214,7 +214,8 @@ impl Relation {
         if outputs.iter().any(|(slot, _)| slot.kind == Type::Interval) {
             refuse!("an INTERVAL can only be added to a time, or taken from one");
         }
-        let tags = (kept.len() < self.slots.len()).then(|| kept.iter().map(|it| it.tag).collect());
+        let tags =
+            (kept.len() < self.slots.len()).then(|| kept.iter().map(|it| it.tag).chain([message_key::TAG]).collect());
         let filters = std::mem::take(&mut self.filters);
         let conditions = Vec::from_iter(filters.iter().map(|it| it.value.clone()));
         let program = Arc::new(Program::new(&self.slots, &conditions, &outputs, tags)?);

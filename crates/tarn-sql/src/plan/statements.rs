@@ -49,6 +49,7 @@ pub struct Compiler {
     name: String,
     dead_letters: Option<String>,
     pub(super) late_rows: Option<String>,
+    takes_partial: bool,
     discards: Vec<Discard>,
 }
 
@@ -76,6 +77,7 @@ impl Compiler {
             name,
             dead_letters,
             late_rows: None,
+            takes_partial: false,
             discards,
         }
     }
@@ -95,7 +97,9 @@ impl Compiler {
                 "name" => self.name = value,
                 "dead_letters" => self.dead_letters = Some(value),
                 "late_rows" => self.late_rows = Some(value),
-                _ => refuse!("there is no setting {setting}, only name, dead_letters and late_rows"),
+                "while_filling" if ["unknown", "partial"].contains(&&*value) => self.takes_partial = value == "partial",
+                "while_filling" => refuse!("while_filling is '{value}'; give 'unknown' or 'partial'"),
+                _ => refuse!("there is no setting {setting}, only name, dead_letters, late_rows and while_filling"),
             },
             Statement::Discard { stage, version } => self.discards.push(Discard { stage, version }),
         }
@@ -111,7 +115,17 @@ impl Compiler {
         job.reword(WORDING);
         self.dead_letters.iter().for_each(|stream| job.dead_letters(stream));
         let (kept, name_counts) = Default::default();
-        let builder = Builder { job, late_rows: self.late_rows, kept, name_counts };
+        let paths = self.inserts.iter().filter(|it| it.table.postgres_table.is_none()).flat_map(|it| it.node.paths());
+        let passing_keys =
+            paths.filter(|it| it.hops.iter().all(|hop| hop.stages.is_empty())).map(|it| it.source).collect();
+        let builder = Builder {
+            passing_keys,
+            job,
+            late_rows: self.late_rows,
+            takes_partial: self.takes_partial,
+            kept,
+            name_counts,
+        };
         for Insert { table, node, slots, .. } in &self.inserts {
             for branch in node.flow(&builder).0 {
                 match branch {
@@ -198,7 +212,7 @@ impl Compiler {
         let definition = Meaning::of(format_args!("table {}", table.stream), []);
         let mut slots = Vec::from_iter(table.columns.iter().map(|it| it.slot.clone()));
         let place = format!("its place in the stream {}", table.stream);
-        let kept = match &table.changes {
+        let mut kept = match &table.changes {
             None => vec![Kept::new(&table.name, place, definition)],
             Some(changes) => {
                 // A new column would stay null in every row that does not change, unless the stream is read again.
@@ -210,9 +224,10 @@ impl Compiler {
                 vec![Kept::new(&table.name, place, definition), Kept { goes_with: Some(table.name.clone()), ..rows }]
             }
         };
+        kept[0].lag = Some(table.watermark.as_ref().map(|it| it.lag).unwrap_or_default());
         let own = table.clone();
         let node = Node::new(Vec::new(), kept, Effect::default(), move |builder, _| {
-            Flow(vec![Branch::Unkeyed(source(&builder.job, &own))])
+            Flow(vec![Branch::Unkeyed(source(builder, &own))])
         });
         let times = Vec::from_iter(table.watermark.as_ref().map(|it| slots[it.column].meaning));
         let names = slots.iter().map(|it| it.name.to_ascii_lowercase()).collect();
@@ -279,12 +294,12 @@ impl Compiler {
     }
 }
 
-fn source(job: &Job, table: &Arc<Table>) -> Stream<Row> {
+fn source(Builder { job, passing_keys, .. }: &Builder, table: &Arc<Table>) -> Stream<Row> {
     table.starting_offsets.iter().for_each(|offsets| job.starting_offsets(&table.name, offsets.clone()));
     if let Some((changes, watermarks)) = table.changes.as_ref().zip(table.watermarks()) {
         return changes.source(job, table, watermarks);
     }
-    match (&table.avro, Reader::new(table.clone())) {
+    match (&table.avro, Reader::new(table.clone()).passing_keys(passing_keys.contains(&table.name))) {
         (Some(schema), json) => source_in(job, table, avro::Reader::new(schema, json)),
         (None, json) => source_in(job, table, json),
     }

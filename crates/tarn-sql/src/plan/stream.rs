@@ -2,13 +2,15 @@
 
 use crate::meaning::Meaning;
 use crate::rows::text::{Key, key_of};
-use crate::rows::{Row, Slot};
+use crate::rows::{Row, Slot, message_key};
 use crate::succession::effects::{Effect, Hop, Path};
+use crate::succession::filling::{Lack, Lacks};
 use serde::{Deserialize, Serialize};
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 use tarn::format::Json;
 use tarn::{Job, Stream};
 
@@ -19,6 +21,7 @@ pub struct Node {
     /// Those of its stages that keep state.
     kept: Vec<Kept>,
     effect: Arc<Effect>,
+    pub lacks: Lacks,
     build: Build,
     built: OnceCell<Flow>,
 }
@@ -35,6 +38,10 @@ pub struct Kept {
     pub contents: Vec<Meaning>,
     /// Whether rows, or what they come to, wait in it on their way to later stages.
     pub holds_rows: bool,
+    /// For a frame, a window or an interval join, how far apart the rows are that it puts together. Not all can say.
+    pub reach: Option<Duration>,
+    /// For a source, how far its watermark is behind its rows.
+    pub lag: Option<Duration>,
     /// The stages before it that hold rows.
     pub after: BTreeSet<String>,
     /// Whether it keeps the versions of a table, and the sources that only fill that.
@@ -87,6 +94,10 @@ pub(crate) use each_branch;
 pub struct Builder {
     pub job: Job,
     pub late_rows: Option<String>,
+    /// Whether the author has said that partial values will do.
+    pub takes_partial: bool,
+    /// The sources whose rows have their [messages' keys](message_key).
+    pub passing_keys: BTreeSet<String>,
     /// Of the stages that have been built, each after those that feed it.
     pub kept: RefCell<Vec<Kept>>,
     pub name_counts: RefCell<BTreeMap<String, u32>>,
@@ -118,7 +129,7 @@ impl Node {
     pub fn new(
         inputs: Vec<Rc<Node>>,
         mut kept: Vec<Kept>,
-        effect: Effect,
+        mut effect: Effect,
         build: impl Fn(&Builder, Vec<Flow>) -> Flow + 'static,
     ) -> Rc<Node> {
         let mut after = BTreeSet::new();
@@ -127,7 +138,8 @@ impl Node {
             stage.after = after.clone();
             after.extend(stage.holds_rows.then(|| stage.stage.clone()));
         }
-        Rc::new(Node { inputs, kept, effect: Arc::new(effect), build: Box::new(build), built: OnceCell::new() })
+        let lacks = effect.lacks.take().unwrap_or_else(|| Lacks::after(inputs.iter().map(|it| &it.lacks), &effect));
+        Rc::new(Node { inputs, kept, effect: Arc::new(effect), lacks, build: Box::new(build), built: OnceCell::new() })
     }
 
     fn find_holders(&self, found: &mut BTreeSet<String>) {
@@ -181,8 +193,14 @@ impl Flow {
         stream
     }
 
-    pub fn key_by(self, slots: &[Slot]) -> Stream<Row, Key> {
-        let keyed = self.0.into_iter().map(|branch| {
+    pub fn key_by(self, builder: &Builder, slots: &[Slot]) -> Stream<Row, Key> {
+        let unmarked = |branch| match branch {
+            Branch::Unkeyed(rows) if !builder.passing_keys.is_empty() => {
+                Branch::Unkeyed(rows.convert(message_key::remove))
+            }
+            branch => branch,
+        };
+        let keyed = self.0.into_iter().map(unmarked).map(|branch| {
             let slots = slots.to_vec();
             let (columns, key_of) = (slots.clone(), move |row: &Row| key_of(row, &slots));
             let respell = move |given| crate::rows::text::respell(given, &columns);
@@ -203,6 +221,11 @@ impl Builder {
             1 => name,
             count => format!("{scope} ({purpose} {count})"),
         }
+    }
+
+    /// What a stage is to withhold its results for.
+    pub fn heeded(&self, lack: &Lack) -> Lack {
+        if self.takes_partial { Lack::default() } else { lack.clone() }
     }
 
     /// The stage has counted these.

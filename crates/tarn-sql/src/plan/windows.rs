@@ -5,12 +5,14 @@ use super::catalog::WINDOW_COLUMNS;
 use super::relation::{Keeping, Relation};
 use super::stream::{Flow, Kept, Node, Term};
 use super::{Compiler, Site, spoken};
+use crate::expression::program::DROPPED_US;
 use crate::expression::{Scope, Typed, functions};
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
-use crate::rows::text::Key;
+use crate::rows::text::{Key, shown_object};
 use crate::rows::{Row, Slot, Value, put};
 use crate::succession::effects::Effect;
+use crate::succession::filling::{Lack, Lacks, WITHHELD};
 use crate::syntax::split_place;
 use crate::types::Type;
 use bytes::Bytes;
@@ -19,6 +21,7 @@ use datafusion_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion_expr::utils::grouping_set_to_exprlist;
 use datafusion_expr::{Expr, logical_plan};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn::{Window, Windows};
@@ -59,7 +62,12 @@ struct Grouping {
     aggregates: Vec<Aggregate>,
     /// The tags of the [`WINDOW_COLUMNS`].
     bounds: [u32; 3],
+    /// How long before its start a row can be that would have been in a window.
+    lead_us: u64,
 }
+
+/// What a window's input lacks: rows, and the argument of each aggregate.
+type Incomplete = (Lack, Vec<Lack>);
 
 impl Windowing {
     /// Reads a call of `TUMBLE`, `HOP` or `SESSION`, and gives the columns that it adds.
@@ -180,7 +188,12 @@ impl Compiler {
         };
         let rows = Meaning::of(definition, keys.iter().map(|it| it.meaning).chain([input.rows]));
         let stage = self.claim(format!("{}.windows", site.scope), rows);
-        let mut kept = Kept::new(&stage, words, rows);
+        let (reach, lead_us) = match windowing.shape {
+            Shape::Hopping { length, .. } => (length, 0),
+            // A session can be of any length, and what follows cannot wait for that.
+            Shape::Sessions { gap, .. } => (2 * gap, gap.as_micros() as u64 - 1),
+        };
+        let mut kept = Kept { reach: Some(reach), ..Kept::new(&stage, words, rows) };
 
         // A late row is of little use without all its columns.
         let keeping = if self.late_rows.is_some() { Keeping::All } else { Keeping::NoMore };
@@ -215,7 +228,13 @@ impl Compiler {
             Vec::from_iter(key_slots.iter().chain(&bounds).chain(aggregates.iter().map(|it| &it.result)).cloned());
         slots.sort_by(|one, other| one.id.cmp(&other.id));
         slots.dedup_by(|one, other| one.id == other.id);
+        let given = &input.node.lacks;
+        let lack = Lack::of(&stage).and(&given.rows).and(&given.of_slots(key_slots.iter().map(|it| &it.id)));
+        let of_arguments = Vec::from_iter(aggregates.iter().map(|it| given.of_slots(it.reading(&[]).1)));
+        let of_results =
+            aggregates.iter().zip(&of_arguments).map(|(it, lack)| (it.result.id.clone(), lack.reaching(reach)));
         let effect = Effect {
+            lacks: Some(Lacks { rows: lack.reaching(reach), slots: of_results.collect() }),
             keys: vec![key_slots.iter().map(|it| it.id.clone()).collect()],
             aggregates: aggregates.iter().map(|it| it.reading(&[])).collect(),
             ..Effect::default()
@@ -224,6 +243,7 @@ impl Compiler {
             keys: key_slots.iter().map(|it| it.tag).collect(),
             aggregates,
             bounds: bounds.each_ref().map(|it| it.tag),
+            lead_us,
         };
         let grouping = Arc::new(grouping);
         let mut edges_us = vec![(bounds[1].meaning, 1)];
@@ -231,7 +251,8 @@ impl Compiler {
             edges_us.push((bounds[0].meaning, 1 - length.as_micros() as i64));
         }
         let node = Node::new(vec![input.node], vec![kept.holding(&slots)], effect, move |builder, mut inputs| {
-            let (keyed, folder, finisher) = (inputs.remove(0).key_by(&key_slots), grouping.clone(), grouping.clone());
+            let (keyed, folder, finisher) =
+                (inputs.remove(0).key_by(builder, &key_slots), grouping.clone(), grouping.clone());
             let fold = move |group: &mut Group, row: &Row| folder.fold(group, row);
             let (windows, late) = match windowing.shape {
                 Shape::Hopping { length, step } => {
@@ -240,7 +261,13 @@ impl Compiler {
                 Shape::Sessions { gap, .. } => keyed.session_window(&stage, gap, fold, Group::merge),
             };
             builder.late(&stage, late);
-            Flow::keyed(windows.try_map(&builder.name(&stage, "result"), move |window, _| finisher.finish(&window)))
+            let presenter = grouping.clone();
+            windows.present_state(&stage, move |group| presenter.shown(group));
+            let incomplete = (builder.heeded(&lack), of_arguments.iter().map(|it| builder.heeded(it)).collect());
+            let rows = windows.try_map(&builder.name(&stage, "result"), move |window, cx| {
+                finisher.finish(&window, &incomplete, || cx.count(WITHHELD))
+            });
+            Flow::keyed(rows.convert_some(|row| (row.time_us != DROPPED_US).then_some(row)))
         });
         let mut output =
             Relation { columns, edges_us, ..Relation::of(node, Vec::new(), rows, vec![bounds[2].meaning]) };
@@ -270,7 +297,22 @@ impl Grouping {
         });
     }
 
-    fn finish(&self, window: &Window<Key, Group>) -> Result<Row, tarn::Error> {
+    fn shown(&self, group: &Group) -> Box<RawValue> {
+        let total_of = |own: &Aggregate| group.totals.iter().flatten().find(|(tag, _)| *tag == own.result.tag);
+        shown_object(self.aggregates.iter().filter_map(|it| Some(it.shown(&total_of(it)?.1))))
+    }
+
+    fn finish(
+        &self,
+        window: &Window<Key, Group>,
+        (rows, arguments): &Incomplete,
+        withhold: impl Fn(),
+    ) -> Result<Row, tarn::Error> {
+        let is_spoilt =
+            |lack: &Lack| lack.spoils(window.start_us.saturating_sub(self.lead_us)).then(&withhold).is_some();
+        if is_spoilt(rows) {
+            return Ok(Row { time_us: DROPPED_US, ..Row::default() });
+        }
         let (Group { keys, totals }, time_us) = (&window.value, tarn::Timed::event_time_us(window));
         Row::build(|fields| {
             fields.extend_from_slice(keys);
@@ -278,8 +320,8 @@ impl Grouping {
                 put(tag, Value::Word(bound_us as i64), fields);
             }
             for (tag, total) in totals.iter().flatten() {
-                let aggregate = self.aggregates.iter().find(|it| it.result.tag == *tag);
-                let value = aggregate.map(|it| it.finish(total)).transpose()?.flatten();
+                let aggregate = self.aggregates.iter().zip(arguments).find(|it| it.0.result.tag == *tag);
+                let value = aggregate.filter(|it| !is_spoilt(it.1)).map(|it| it.0.finish(total)).transpose()?.flatten();
                 value.into_iter().for_each(|value| put(*tag, value, fields));
             }
             Ok(time_us)

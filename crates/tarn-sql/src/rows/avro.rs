@@ -135,7 +135,7 @@ impl Reader {
 
 impl Decode<Row> for Reader {
     fn decode(&self, message: Message<'_>) -> Result<Row, Error> {
-        self.json.read(&self.avro.build(message, &AsJson)?)
+        self.json.read_message(message.key, &self.avro.build(message, &AsJson)?)
     }
 
     fn decode_row(&self, row: format::Row<'_>) -> Result<Row, Error> {
@@ -157,6 +157,7 @@ impl Writer {
 
 impl Encode<Row> for Writer {
     fn encode(&self, row: &Row, draft: &mut Draft) -> Result<(), Error> {
+        super::message_key::pass_on(row, draft);
         let mut fields = Vec::with_capacity(self.columns.len());
         for ((column, tag), Field { name, is_local, unit_us }) in self.columns.iter().zip(&self.schema.fields) {
             let value = match (column.checked(row.get(*tag))?, column.slot.kind) {

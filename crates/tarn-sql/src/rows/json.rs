@@ -2,7 +2,7 @@
 
 use super::scan::{Form, Scanner, Token};
 use super::text::{parse, write_json};
-use super::{Row, Slot, Value, put};
+use super::{Row, Slot, Value, message_key, put};
 use crate::syntax::table::{Column, Table};
 use crate::types::{BIGINT, Type};
 use serde::de::IgnoredAny;
@@ -21,6 +21,7 @@ pub struct Reader {
     names: Vec<String>,
     /// What a backfill makes of a file's row.
     wanted: Wanted,
+    passes_keys: bool,
 }
 
 /// The JSON of each column, in the table's order.
@@ -31,10 +32,19 @@ impl Reader {
         let wanted_of = |kind| Wanted::Optional(Wanted::OrAsWritten(wanted_for(kind, &table).into()).into());
         let fields = table.columns.iter().map(|it| (it.slot.name.to_string(), wanted_of(it.slot.kind)));
         let names = table.columns.iter().map(|it| format!("{}:", serde_json::Value::from(&*it.slot.name))).collect();
-        Reader { wanted: Wanted::Fields(fields.collect()), names, table }
+        Reader { wanted: Wanted::Fields(fields.collect()), names, table, passes_keys: false }
+    }
+
+    /// Whether its rows have their [messages' keys](message_key).
+    pub fn passing_keys(self, passes_keys: bool) -> Reader {
+        Reader { passes_keys, ..self }
     }
 
     pub fn read(&self, json: &[u8]) -> Result<Row, Error> {
+        self.read_message(None, json)
+    }
+
+    pub fn read_message(&self, key: Option<&[u8]>, json: &[u8]) -> Result<Row, Error> {
         let (json, mut found) = (str::from_utf8(json)?, Found::from_elem(None, self.names.len()));
         let has_others = self.find(json, &mut found).ok_or_else(|| flaw_in(json))?;
         if has_others && found.iter().any(Option::is_none) {
@@ -42,6 +52,9 @@ impl Reader {
         }
         let time_column = self.table.watermark.as_ref().map(|it| it.column);
         Row::build(|fields| {
+            key.filter(|_| self.passes_keys)
+                .into_iter()
+                .for_each(|key| put(message_key::TAG, Value::Text(key), fields));
             let mut time_us = 0;
             for (index, (Column { slot, is_required }, token)) in self.table.columns.iter().zip(&found).enumerate() {
                 let Some(token) = token.filter(|it| !matches!(it.form, Form::Null)) else {
@@ -152,7 +165,7 @@ fn misfit(slot: &Slot, json: &str) -> String {
 
 impl Decode<Row> for Reader {
     fn decode(&self, message: Message<'_>) -> Result<Row, Error> {
-        self.read(without_byte_order_mark(message.payload()?))
+        self.read_message(message.key, without_byte_order_mark(message.payload()?))
     }
 
     fn decode_row(&self, row: format::Row<'_>) -> Result<Row, Error> {
@@ -192,6 +205,7 @@ impl Writer {
 
 impl Encode<Row> for Writer {
     fn encode(&self, row: &Row, draft: &mut Draft) -> Result<(), Error> {
+        message_key::pass_on(row, draft);
         self.write(row, draft.value())
     }
 }

@@ -8,6 +8,7 @@ pub mod arrays;
 pub mod avro;
 pub mod debezium;
 pub mod json;
+pub mod message_key;
 mod scan;
 pub mod text;
 

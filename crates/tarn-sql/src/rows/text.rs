@@ -9,7 +9,7 @@ use jiff::SignedDuration;
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::{DateTimePrinter, Pieces};
 use jiff::tz::Offset;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use tarn::Error;
 
 const EPOCH: Date = date(1970, 1, 1);
@@ -143,6 +143,21 @@ pub fn write_json(value: Option<Value<'_>>, kind: Type, out: &mut Vec<u8>) -> Re
         (Some(value), _) => write_plain(value, kind, out)?,
     }
     Ok(())
+}
+
+/// For `tarn state`. One that cannot be written shows why.
+pub fn shown(value: Result<Option<Value<'_>>, Error>, kind: Type) -> Box<RawValue> {
+    let mut json = Vec::new();
+    let written =
+        value.and_then(|it| write_json(it, kind, &mut json)).and_then(|()| Ok(serde_json::from_slice(&json)?));
+    written.unwrap_or_else(|error| to_raw_value(&error.to_string()).expect("it is text"))
+}
+
+/// An object of such values, in their order.
+pub fn shown_object<'a>(fields: impl IntoIterator<Item = (&'a str, Box<RawValue>)>) -> Box<RawValue> {
+    let fields =
+        Vec::from_iter(fields.into_iter().map(|(name, json)| format!("{}:{json}", serde_json::Value::from(name))));
+    RawValue::from_string(format!("{{{}}}", fields.join(","))).expect("its parts are JSON")
 }
 
 /// The key that an operator means, as [`key_of`] writes it for these columns.

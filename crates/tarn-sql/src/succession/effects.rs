@@ -1,5 +1,6 @@
 //! What each part of a plan does with the fields of a row, and so what comes of a field that a stored row lacks.
 
+use super::filling::Lacks;
 use crate::expression::Typed;
 use crate::expression::functions::LABELLED;
 use crate::meaning::Meaning;
@@ -25,6 +26,8 @@ pub struct Effect {
     pub keys: Vec<Vec<Arc<str>>>,
     /// Whether it is an as-of join.
     pub has_table: bool,
+    /// Those of its results, if it makes any of several rows.
+    pub lacks: Option<Lacks>,
 }
 
 /// One way by which rows come from a source.
@@ -89,6 +92,13 @@ impl Logic {
             Logic::Test(_, meaning) => *meaning,
             Logic::All(parts) => Meaning::of("all", parts.iter().map(Logic::meaning)),
             Logic::Any(parts) => Meaning::of("any", parts.iter().map(Logic::meaning)),
+        }
+    }
+
+    pub fn tests(&self) -> Vec<&Expr> {
+        match self {
+            Logic::Test(test, _) => vec![test],
+            Logic::All(parts) | Logic::Any(parts) => parts.iter().flat_map(Logic::tests).collect(),
         }
     }
 

@@ -4,6 +4,8 @@
 //! stage, the meaning of what it keeps and the fields of its rows, and the next version is held against that.
 
 pub mod effects;
+pub mod filling;
+mod gaps;
 mod names;
 pub mod routes;
 mod traits;
@@ -12,11 +14,11 @@ use crate::plan::stream::{Kept, Term};
 use crate::rows::Side;
 use crate::syntax::UNNAMED;
 use names::Pairing;
-use routes::{Matching, Outline, Route, Rule};
+use routes::{Matching, Outline, Route, Rule, Since};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tarn::Job;
-use tarn::interpreter::{Compiler, Hints, Plan, Renames};
+use tarn::interpreter::{Compiler, Hints, Opening, Past, Plan, Renames};
 use traits::Traits;
 
 const DEFINITION: &str = "definition";
@@ -52,6 +54,9 @@ struct Notes {
     meanings: BTreeMap<String, BTreeMap<String, String>>,
     #[serde(default)]
     traits: BTreeMap<String, Traits>,
+    /// See [`Kept::lag`].
+    #[serde(default)]
+    lags_us: BTreeMap<String, u64>,
 }
 
 /// One version, and the plan of the one that it is to go on from.
@@ -119,7 +124,8 @@ impl Compiler for Version {
             self.outputs.iter().map(|(name, all)| (name.clone(), all.iter().map(|it| it.rule.clone()).collect()));
         let meanings =
             self.kept.iter().filter(|it| !it.meanings.is_empty()).map(|it| (it.stage.clone(), it.meanings.clone()));
-        Notes { rules: rules.collect(), meanings: meanings.collect(), traits: self.traits.clone() }.to_value()
+        let lags_us = self.kept.iter().filter_map(|it| Some((it.stage.clone(), it.lag?.as_micros() as u64))).collect();
+        Notes { rules: rules.collect(), meanings: meanings.collect(), traits: self.traits.clone(), lags_us }.to_value()
     }
 
     fn rename(&self, former: &mut Plan) -> Renames {
@@ -136,6 +142,20 @@ impl Compiler for Version {
 
     fn can_use_records(&self, stage: &str, former: &Plan) -> bool {
         Upgrade { own: self, former, notes: None }.can_use_rows(stage)
+    }
+
+    fn is_source(&self, stage: &str) -> bool {
+        self.kept(stage).is_some_and(|it| it.lag.is_some())
+    }
+
+    fn openings(&self, former: &Plan) -> Vec<Opening> {
+        Upgrade { own: self, former, notes: Notes::of(former) }.openings()
+    }
+
+    fn vet_past(&self, former: &Plan, past: &Past) -> Result<(), String> {
+        let upgrade = Upgrade { own: self, former, notes: Notes::of(former) };
+        let mut checked = self.outputs.iter().filter(|(output, _)| !upgrade.is_discarded(output));
+        checked.find_map(|(output, routes)| upgrade.find_early_use(output, routes, past)).map_or(Ok(()), Err)
     }
 }
 
@@ -352,14 +372,22 @@ impl<'a> Upgrade<'a> {
         Outline { stages: stages.map(|(_, stage)| stage).collect(), rule }
     }
 
-    /// How `output` would miss some of the rows that wait on their way to it, get them twice or get them wrong.
-    fn find_loss(&self, output: &str, routes: &[Route]) -> Option<String> {
-        let stored = self.former.terms.hints.get(output).map(routes_in).unwrap_or_default();
+    fn stored_routes(&self, output: &str) -> Vec<Vec<String>> {
+        self.former.terms.hints.get(output).map(routes_in).unwrap_or_default()
+    }
+
+    fn matching<'s>(&'s self, output: &str, stored: &'s [Vec<String>], routes: &'s [Route]) -> Matching<'s> {
         let rule_of = |index| self.notes.as_ref()?.rules.get(output)?.get(index);
         let before =
             stored.iter().enumerate().map(|(index, it)| self.outline(it.iter().map(|it| &**it), rule_of(index)));
         let now = routes.iter().map(|it| self.outline(it.stages(), Some(&it.rule)));
-        let (matching, consent) = (Matching::new(before.collect(), now.collect()), self.discarding(output));
+        Matching::new(before.collect(), now.collect())
+    }
+
+    /// How `output` would miss some of the rows that wait on their way to it, get them twice or get them wrong.
+    fn find_loss(&self, output: &str, routes: &[Route]) -> Option<String> {
+        let stored = self.stored_routes(output);
+        let (matching, consent) = (self.matching(output, &stored, routes), self.discarding(output));
         if let Some(stage) = matching.find_move(|source| self.is_inherited(source)) {
             return Some(format!(
                 "{output} would miss the rows that wait in {stage}, or get them twice, since it has moved past that. Put it back, \
@@ -384,8 +412,11 @@ impl<'a> Upgrade<'a> {
                          declare a second table of the same stream, and join that"
                     ));
                 }
-                let formers = matching.formers(index, stage);
-                let harm = Some(&waiting).filter(|it| !it.is_empty()).and_then(|it| route.find_harm(stage, it, self.has_dropped_field(own), &formers))?;
+                if waiting.is_empty() {
+                    return None;
+                }
+                let since = if self.has_dropped_field(own) { Since::Replacing } else { Since::Now };
+                let harm = route.find_harm(stage, &waiting, since, &matching.formers(index, stage))?;
                 let fields = Vec::from_iter(waiting.iter().map(|id| &*own.names[*id])).join(", ");
                 Some(format!(
                     "the rows that wait in {stage} lack {fields}, which would be null in them and so decide {harm} of {output}. Keep \

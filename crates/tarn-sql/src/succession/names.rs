@@ -112,9 +112,12 @@ impl<'a> Pairing<'a> {
     pub fn renames(&self, own: &Version, former: &Plan) -> Renames {
         let mut renames =
             Renames::from_iter(self.pairs.iter().filter(|(old, new)| old != new).map(|it| (it.0.into(), it.1.into())));
-        for (_, taken) in self.pairs.iter().filter(|(_, new)| former.state.contains_key(*new) && self.is_free(new, "")) {
+        for (_, taken) in self.pairs.iter().filter(|(_, new)| former.state.contains_key(*new) && self.is_free(new, ""))
+        {
             let mut name = taken.to_string();
-            while former.state.contains_key(&name) || own.kept(&name).is_some() || renames.values().any(|it| *it == name)
+            while former.state.contains_key(&name)
+                || own.kept(&name).is_some()
+                || renames.values().any(|it| *it == name)
             {
                 name = format!("{name}-{DISPLACED}");
             }

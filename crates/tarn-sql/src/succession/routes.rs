@@ -3,7 +3,7 @@
 //! An output keeps nothing, and a rule has no name. So the rules of two versions are matched by their routes. Those that are
 //! alike have stayed, and the rest have been edited, added or dropped.
 
-use super::effects::{Clause, Harm, Harmed, Hop, Path};
+use super::effects::{Clause, Harm, Harmed, Hop, Logic, Path};
 use crate::expression::Typed;
 use crate::meaning::Meaning;
 use crate::rows::Slot;
@@ -15,8 +15,6 @@ pub struct Route {
     path: Path,
     /// The id of the slot that fills each of the output's columns.
     slots: Vec<(String, Arc<str>)>,
-    /// Of each of those columns, with its name.
-    pub meanings: Vec<Meaning>,
     pub rule: Rule,
 }
 
@@ -26,6 +24,18 @@ pub struct Rule {
     conditions: BTreeSet<Clause>,
     /// Those that are not always null, each with its meaning if it is a constant.
     columns: BTreeMap<String, String>,
+    /// Of each column, with its name.
+    #[serde(default)]
+    pub meanings: Vec<String>,
+}
+
+/// Which upgrade has added some fields.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Since {
+    Now,
+    /// This one, which drops others. If the former's columns are not known, they count as old only then.
+    Replacing,
+    Earlier,
 }
 
 /// A route as it is compared: a source, and then the stages in which rows wait through the upgrade.
@@ -50,8 +60,8 @@ impl Route {
         });
         let conditions = path.hops.iter().flat_map(|hop| &hop.effect.conditions).map(|it| it.clause()).collect();
         let slots = columns.iter().map(|(name, (slot, _))| (name.clone(), slot.id.clone())).collect();
-        let meanings = columns.iter().map(|(name, (_, value))| Meaning::of(name, [value.meaning])).collect();
-        Route { path, slots, meanings, rule: Rule { conditions, columns: written.collect() } }
+        let meanings = columns.iter().map(|(name, (_, value))| Meaning::of(name, [value.meaning]).short()).collect();
+        Route { path, slots, rule: Rule { conditions, columns: written.collect(), meanings } }
     }
 
     pub fn hops(&self) -> &[Hop] {
@@ -69,16 +79,23 @@ impl Route {
         self.path.hops.iter().any(|it| it.holder.as_deref() == Some(stage) && it.effect.has_table && it.input == 1)
     }
 
+    /// The stages with state that its rows come to, unless they become a table before that.
+    pub fn reached(&self) -> impl Iterator<Item = &String> {
+        self.path.hops.iter().take_while(|it| !it.effect.has_table || it.input == 0).flat_map(|it| &it.stages)
+    }
+
     /// In words, what goes wrong for a row that waits in `holder` and lacks the `fields`. `formers` are the routes that this one
     /// may have been. With none it is a new rule, which need not write such a row, but must not write it for a false reason.
-    ///
-    /// If the former's columns are not known, they count as old only where the fields `replace` others.
-    pub fn find_harm(&self, holder: &str, fields: &[&str], replace: bool, formers: &[&Outline<'_>]) -> Option<String> {
+    pub fn find_harm(&self, holder: &str, fields: &[&str], since: Since, formers: &[&Outline<'_>]) -> Option<String> {
+        // What the former version did to such a row has been allowed.
+        let allowed = || formers.iter().filter(|_| since == Since::Earlier);
+        let allowed_rules = || allowed().filter_map(|it| it.rule);
         let hops = self.path.hops.iter().skip_while(|hop| hop.holder.as_deref() != Some(holder));
         let mut harmed = Harmed(fields.iter().map(|id| (Arc::from(*id), Harm::Null)).collect());
         let bearable = if formers.is_empty() { Harm::Partial } else { Harm::None };
         for hop in hops.skip(1) {
-            for condition in &hop.effect.conditions {
+            let is_new = |it: &&Logic| allowed_rules().all(|rule| !rule.conditions.contains(&it.clause()));
+            for condition in hop.effect.conditions.iter().filter(is_new) {
                 let as_before =
                     |it: &&Outline<'_>| harmed.passes_as_before(condition, it.rule.map(|it| &it.conditions));
                 let harm = harmed.of_condition(condition);
@@ -86,14 +103,22 @@ impl Route {
                     return Some("a condition".to_owned());
                 }
             }
-            if hop.effect.keys.get(hop.input).into_iter().flatten().any(|key| harmed.of_slot(key) > bearable) {
+            let is_new = allowed().all(|it| hop.holder.as_deref().is_none_or(|own| !it.stages.contains(&own)));
+            if is_new && hop.effect.keys.get(hop.input).into_iter().flatten().any(|key| harmed.of_slot(key) > bearable)
+            {
                 return Some("a key".to_owned());
             }
             harmed.pass(hop);
         }
-        let is_old =
-            |name: &String| formers.iter().any(|it| it.rule.map_or(replace, |it| it.columns.contains_key(name)));
-        let (name, _) = self.slots.iter().find(|(name, id)| harmed.of_slot(id) > Harm::None && is_old(name))?;
+        let is_old = |name: &String| {
+            formers.iter().any(|it| it.rule.map_or(since == Since::Replacing, |it| it.columns.contains_key(name)))
+        };
+        let mut changed = self
+            .slots
+            .iter()
+            .zip(&self.rule.meanings)
+            .filter(|(_, own)| allowed_rules().all(|it| !it.meanings.contains(own)));
+        let ((name, _), _) = changed.find(|((name, id), _)| harmed.of_slot(id) > Harm::None && is_old(name))?;
         Some(format!("column {name}"))
     }
 }

@@ -32,7 +32,7 @@ pub fn find(kept: &[Kept], outputs: &BTreeMap<String, Vec<Route>>) -> BTreeMap<S
     let kept = BTreeMap::from_iter(kept.iter().map(|it| (&it.stage, it)));
     let mut all = BTreeMap::<String, Traits>::new();
     for (output, route) in outputs.iter().flat_map(|(output, routes)| routes.iter().map(move |it| (output, it))) {
-        let columns = route.meanings.iter().map(|it| it.short()).chain([Meaning::of(output, []).short()]);
+        let columns = route.rule.meanings.iter().cloned().chain([Meaning::of(output, []).short()]);
         let mut onward = Traits::from([(Kind::Column, columns.collect())]);
         for hop in route.hops().iter().rev() {
             let mut note = |kind, meaning: Meaning| onward.entry(kind).or_default().insert(meaning.short());

@@ -404,7 +404,9 @@ fn rank_of(op: &BinaryOperator) -> u8 {
 fn bracketed(operand: Expr, rank: u8) -> Expr {
     match operand {
         Expr::Nested(inner) => Expr::Nested(bracketed(*inner, rank).into()),
-        Expr::BinaryOp { ref op, .. } if rank_of(op) < rank => call(functions::LABELLED, [operand, Expr::value(Value::Null)]),
+        Expr::BinaryOp { ref op, .. } if rank_of(op) < rank => {
+            call(functions::LABELLED, [operand, Expr::value(Value::Null)])
+        }
         other => other,
     }
 }

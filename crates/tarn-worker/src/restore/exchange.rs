@@ -78,6 +78,11 @@ impl Exchange {
         Exchange { name: format!("{}_types", self.name), ..self }
     }
 
+    /// The one that has, in place of rows, the [gaps](tarn_plan::program::Program::gaps_after) of the new job.
+    pub fn of_gaps(self) -> Exchange {
+        Exchange { name: format!("{}_gaps", self.name), ..self }
+    }
+
     /// Runs `deal` on a thread of its own, and stores the rows that it puts.
     pub async fn write<T: Send + 'static>(
         &self,

@@ -128,6 +128,7 @@ impl Heir {
             dealt.insert(forebear.task, self.deal(forebear.task, self.load(forebear, checkpoint).await?).await?);
         }
         let types = self.types_of_siblings(&forebears, index, checkpoint).await?;
+        let gaps = self.gaps(index, checkpoint).await?;
         let look = |task| {
             let (heir, id) = (&self, SnapshotId { task, ..checkpoint });
             async move {
@@ -140,7 +141,7 @@ impl Heir {
         let mut awaited: BTreeMap<_, _> = looks.buffer_unordered(READS_AT_ONCE).try_collect().await?;
 
         let ((sender, receiver), heir) = (mpsc::channel(1), self.clone());
-        let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver, &siblings, types));
+        let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver, &siblings, types, gaps));
         for forebear in &forebears {
             let Ok(place) = sender.reserve().await else { break };
             tracing::info!("task {} goes on from former task {}", self.role.task, forebear.task);
@@ -193,6 +194,24 @@ impl Heir {
             metas.push(exchange.read_section(section).await?.1);
         }
         Ok(metas)
+    }
+
+    /// The job's gaps, if it opens any. Where the sources' tasks are many, the first heir finds them for the others.
+    async fn gaps(&self, index: u32, checkpoint: SnapshotId) -> Result<Option<Bytes>, Halt> {
+        let (program, former) = (&self.process.job.program, &self.former);
+        let sources = program.sources_in(former);
+        let Some(first) = sources.first().filter(|_| program.opens_gaps(former)) else { return Ok(None) };
+        let exchange = (sources.len() > SIBLINGS_READ_MAX).then(|| self.exchange(*first).of_gaps());
+        if let Some(exchange) = exchange.as_ref().filter(|_| index > 0) {
+            let section = exchange.await_sections(index).await?.pop().expect("the gaps are put for all heirs");
+            return Ok(Some(exchange.read_section(section).await?.1));
+        }
+        let gaps = Bytes::from(program.gaps_after(former, &self.renames, &self.metas_of(sources, checkpoint).await)?);
+        if let Some(exchange) = exchange {
+            let gaps = gaps.clone();
+            exchange.write(move |put| Ok(put(None, &gaps))).await?;
+        }
+        Ok(Some(gaps))
     }
 
     /// The stages' metas of some former tasks. Their own heirs report those that are damaged.
@@ -282,6 +301,7 @@ impl Heir {
         mut forebears: mpsc::Receiver<Left>,
         siblings: &BTreeSet<TaskId>,
         mut types: Vec<Bytes>,
+        gaps: Option<Bytes>,
     ) -> Result<Inheritance, Halt> {
         let has_other_logic = self.has_other_logic();
         let Heir { process, instance, role, former, is_same_code, stages: heirs, renames, part: _part, .. } = self;
@@ -331,6 +351,7 @@ impl Heir {
         }
         let mut state = own.map_or_else(|| afresh(&mut *stages), Ok)?;
         stages.end_inheriting(&former, &heirs);
+        gaps.iter().try_for_each(|gaps| stages.note_gaps(gaps)).map_err(stop_job)?;
         meta.stages = stages.cut(&mut state).map_err(stop_job)?.into();
         state.absorb().unwrap_or_else(|error| die(error));
         let meta = postcard::to_stdvec(&meta).expect("a meta can always be encoded").into();

@@ -56,6 +56,10 @@ impl Program for OneTask {
         fn heirs(&Plan) -> Result<BTreeSet<String>, String>;
         fn heirs_of_rows(&Plan) -> Result<BTreeSet<String>, String>;
         fn rename(&mut Plan) -> tarn_plan::program::Renames;
+        fn sources_in(&Plan) -> Vec<tarn_protocol::TaskId>;
+        fn vet_past(&Plan, &[bytes::Bytes]) -> Result<(), String>;
+        fn opens_gaps(&Plan) -> bool;
+        fn gaps_after(&Plan, &tarn_plan::program::Renames, &[bytes::Bytes]) -> Result<Vec<u8>, String>;
         fn own_stages(&str) -> Vec<String>;
         fn find_reload_obstacle(&str, &[u8]) -> Result<Option<&'static str>, String>;
         fn names_starting_offsets(&str) -> bool;

@@ -5,7 +5,7 @@ use super::chain::chain_name;
 use super::{Declared, ListState, MapState, ValueState};
 use crate::api::stream::Stream;
 use crate::encoding::{Data, decode_element};
-use crate::task::queryable::{Json, json};
+use crate::task::queryable::{Json, json, presented};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -51,7 +51,9 @@ impl<V: Data> Collection for ListState<V> {
         self.allow_in(stream.graph.borrow_mut().editor(stage));
         stream.show_state(stage, move |it| {
             let name = chain_name(it.slot, it.key, &[b"list ", self.name.as_bytes()]);
-            let (length, elements) = it.chain(&name, it.limit, |_, value| Ok(json(&decode_element::<V>(value)?)))?;
+            let presenters = it.presenters;
+            let (length, elements) =
+                it.chain(&name, it.limit, |_, value| Ok(presented(&decode_element::<V>(value)?, presenters)))?;
             it.add_to("lists", self.name, &Elements { length, elements });
             Ok(())
         });

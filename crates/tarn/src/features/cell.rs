@@ -1,6 +1,7 @@
 //! What one bucket holds for one feature.
 
-use super::number::{Number, ToNumber};
+use super::amount::Amount;
+use super::number::ToNumber;
 use super::schema::Aggregate;
 use super::sketches::SketchRef;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,11 @@ pub(super) enum Cell {
         total: f64,
     },
     Sample(Box<Sample>),
+    Decimals {
+        count: u64,
+        digits: i128,
+        scale: u8,
+    },
 }
 
 /// The values of a quantile, or the hashes of a distinct count. A few are kept as they are, and more in a sketch.
@@ -37,11 +43,11 @@ pub(super) struct Sample {
 #[derive(Clone, Copy)]
 pub(super) struct Total {
     count: u64,
-    value: Number,
+    value: Amount,
 }
 
 impl Total {
-    pub const EMPTY: Total = Total { count: 0, value: Number::Integer(0) };
+    pub const EMPTY: Total = Total { count: 0, value: Amount::Integer(0) };
 
     #[inline(always)]
     pub fn and(self, other: Total, aggregate: Aggregate) -> Total {
@@ -78,11 +84,11 @@ impl Total {
         }
     }
 
-    pub fn answer(self, aggregate: Aggregate) -> Option<Number> {
+    pub fn answer(self, aggregate: Aggregate) -> Option<Amount> {
         match aggregate {
-            Aggregate::Sum => self.value.to_number(),
+            Aggregate::Sum => self.value.to_amount(),
             _ if self.count == 0 => None,
-            Aggregate::Mean => (self.value.to_f64() / self.count as f64).to_number(),
+            Aggregate::Mean => (self.value.to_f64() / self.count as f64).to_amount(),
             _ => Some(self.value),
         }
     }
@@ -92,16 +98,17 @@ impl From<Total> for Cell {
     fn from(Total { count, value }: Total) -> Cell {
         match (count, value) {
             (0, _) => Cell::Empty,
-            (1, Number::Integer(wide)) if let Ok(integer) = wide.try_into() => Cell::Integer(integer),
-            (1, Number::Float(float)) => Cell::Float(float),
-            (_, Number::Integer(total)) => Cell::Integers { count, total },
-            (_, Number::Float(total)) => Cell::Floats { count, total },
+            (1, Amount::Integer(wide)) if let Ok(integer) = wide.try_into() => Cell::Integer(integer),
+            (1, Amount::Float(float)) => Cell::Float(float),
+            (_, Amount::Integer(total)) => Cell::Integers { count, total },
+            (_, Amount::Float(total)) => Cell::Floats { count, total },
+            (_, Amount::Decimal(digits, scale)) => Cell::Decimals { count, digits, scale },
         }
     }
 }
 
-impl From<Option<Number>> for Cell {
-    fn from(number: Option<Number>) -> Cell {
+impl From<Option<Amount>> for Cell {
+    fn from(number: Option<Amount>) -> Cell {
         number.map_or(Cell::Empty, |value| Total { count: 1, value }.into())
     }
 }
@@ -121,10 +128,11 @@ impl Cell {
     pub fn total(&self) -> Total {
         match *self {
             Cell::Empty | Cell::Sample(_) => Total::EMPTY,
-            Cell::Integer(integer) => Total { count: 1, value: Number::Integer(integer.into()) },
-            Cell::Float(float) => Total { count: 1, value: Number::Float(float) },
-            Cell::Integers { count, total } => Total { count, value: Number::Integer(total) },
-            Cell::Floats { count, total } => Total { count, value: Number::Float(total) },
+            Cell::Integer(integer) => Total { count: 1, value: Amount::Integer(integer.into()) },
+            Cell::Float(float) => Total { count: 1, value: Amount::Float(float) },
+            Cell::Integers { count, total } => Total { count, value: Amount::Integer(total) },
+            Cell::Floats { count, total } => Total { count, value: Amount::Float(total) },
+            Cell::Decimals { count, digits, scale } => Total { count, value: Amount::Decimal(digits, scale) },
         }
     }
 
@@ -176,12 +184,12 @@ impl Sample {
     }
 
     /// The exact answer, for a sample that has no sketch.
-    pub fn answer(&mut self, aggregate: Aggregate) -> Option<Number> {
+    pub fn answer(&mut self, aggregate: Aggregate) -> Option<Amount> {
         if let Aggregate::Quantile(rank) = aggregate {
             let index = (rank * self.values.len().checked_sub(1)? as f64) as usize;
-            return self.values.select_nth_unstable_by(index, f64::total_cmp).1.to_number();
+            return self.values.select_nth_unstable_by(index, f64::total_cmp).1.to_amount();
         }
         self.remove_repeats();
-        self.values.len().to_number()
+        self.values.len().to_amount()
     }
 }

@@ -44,7 +44,7 @@ impl<T> Feature<T> {
         aggregate: Aggregate,
         value_of: impl Fn(&T) -> N + Send + Sync + 'static,
     ) -> Self {
-        Feature::new(kind, aggregate, move |record| value_of(record).to_number().into())
+        Feature::new(kind, aggregate, move |record| value_of(record).to_amount().into())
     }
 
     /// How many records there are.

@@ -10,9 +10,9 @@
 //!
 //! What a feature drops leaves a *trace*, a bucket that spans it, so that no late record is answered as if it had never been.
 
+use super::amount::Amount;
 use super::cell::{Cell, Sample, Total};
 use super::filling::{Caution, Filling};
-use super::number::Number;
 use super::schema::{Aggregate, Column, Schema};
 use super::sketches::{Sketch, SketchRef, SketchRows, contents_of};
 use super::trace::Trace;
@@ -165,7 +165,7 @@ impl History {
     }
 
     /// Takes out of an answer the values whose ranges have lost records.
-    fn withhold_lacking(&self, schema: &Schema, time_us: u64, caution: Caution, values: &mut [Option<Number>]) {
+    fn withhold_lacking(&self, schema: &Schema, time_us: u64, caution: Caution, values: &mut [Option<Amount>]) {
         let mut newest = self.buckets.iter().rev().take(NEWEST_COUNT);
         if caution != Caution::AllRecords && newest.any(|it| it.middle_us() < time_us) {
             return;
@@ -365,7 +365,7 @@ impl Heading {
         sample: &mut Sample,
         serial: &mut u64,
         rows: &mut dyn SketchRows,
-    ) -> Result<Option<Number>> {
+    ) -> Result<Option<Amount>> {
         let (unions, contents) = (&mut self.unions, contents_of(&sample.sketches));
         let is_late = start_us == FOR_LATE_RECORDS;
         if sample.sketches.is_empty() {

@@ -34,6 +34,7 @@
 //! # Ok::<(), tarn::Error>(())
 //! ```
 
+mod amount;
 mod cell;
 mod definition;
 mod filling;
@@ -50,6 +51,8 @@ mod unit_check;
 mod unseen;
 mod values;
 
+#[doc(hidden)]
+pub use amount::Amount;
 pub use definition::{Feature, Features};
 pub use filling::WhileFilling;
 pub use number::{Number, ToNumber};

@@ -1,5 +1,6 @@
 //! Numbers that stay exact for as long as they are integers.
 
+use super::amount::Amount;
 use serde::{Deserialize, Serialize};
 
 /// What a feature takes from a record, and what it gives.
@@ -20,30 +21,21 @@ impl Number {
             Number::Float(float) => float,
         }
     }
-
-    /// Integers of 64 bits cannot overflow this. Wider ones go on as a float if they do.
-    #[inline]
-    pub(super) fn plus(self, other: Number) -> Number {
-        match (self, other) {
-            (Number::Integer(a), Number::Integer(b)) if let Some(sum) = a.checked_add(b) => Number::Integer(sum),
-            // Processors differ in the bits of the NaN that opposite infinities make.
-            _ => Number::Float(Some(self.to_f64() + other.to_f64()).filter(|sum| !sum.is_nan()).unwrap_or(f64::NAN)),
-        }
-    }
-
-    #[inline]
-    pub(super) fn is_less_than(self, other: Number) -> bool {
-        match (self, other) {
-            (Number::Integer(a), Number::Integer(b)) => a < b,
-            _ => self.to_f64() < other.to_f64(),
-        }
-    }
 }
 
 /// Any integer, float or `bool`, or an `Option` of one.
 pub trait ToNumber {
     /// `None` for a missing value or a NaN, which features leave out, as SQL leaves out a null.
     fn to_number(self) -> Option<Number>;
+
+    #[doc(hidden)]
+    #[inline]
+    fn to_amount(self) -> Option<Amount>
+    where
+        Self: Sized,
+    {
+        self.to_number().map(Amount::from)
+    }
 }
 
 impl ToNumber for Number {
@@ -55,6 +47,11 @@ impl ToNumber for Number {
 impl<N: ToNumber> ToNumber for Option<N> {
     fn to_number(self) -> Option<Number> {
         self?.to_number()
+    }
+
+    #[inline]
+    fn to_amount(self) -> Option<Amount> {
+        self?.to_amount()
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Both are stored in forms that other languages' libraries share, and that therefore do not change.
 
-use super::number::{Number, ToNumber};
+use super::amount::Amount;
+use super::number::ToNumber;
 use super::schema::Aggregate;
 use crate::api::context::StateContext;
 use crate::collections::MapState;
@@ -130,11 +131,11 @@ impl Sketch {
         })
     }
 
-    pub fn answer(&self) -> Option<Number> {
+    pub fn answer(&self) -> Option<Amount> {
         match self {
             // The composite estimate does not depend on the order in which the values came.
-            Sketch::Distinct(sketch) => (sketch.composite_estimate().round() as u64).to_number(),
-            Sketch::Quantile(sketch, rank) => sketch.quantile(*rank).expect("the rank was checked").to_number(),
+            Sketch::Distinct(sketch) => (sketch.composite_estimate().round() as u64).to_amount(),
+            Sketch::Quantile(sketch, rank) => sketch.quantile(*rank).expect("the rank was checked").to_amount(),
         }
     }
 }

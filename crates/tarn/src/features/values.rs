@@ -1,5 +1,6 @@
 //! What the stage gives for each record.
 
+use super::amount::Amount;
 use super::number::Number;
 use crate::api::time::Timed;
 use serde::de::{MapAccess, Visitor};
@@ -34,12 +35,18 @@ impl<T: Timed> Timed for Featured<T> {
 pub struct FeatureValues {
     /// In one string, so that a copy costs no allocation for them, and a decoding one.
     pub(super) names: Arc<str>,
-    pub(super) values: Vec<Option<Number>>,
+    pub(super) values: Vec<Option<Amount>>,
 }
 
 impl FeatureValues {
     /// The names and values, in the order in which the features, and then their ranges, were declared.
     pub fn iter(&self) -> impl Iterator<Item = (&str, Option<Number>)> {
+        self.amounts().map(|(name, value)| (name, value.map(Amount::rounded)))
+    }
+
+    /// The same, for a language that has decimals.
+    #[doc(hidden)]
+    pub fn amounts(&self) -> impl Iterator<Item = (&str, Option<Amount>)> {
         self.names.split_terminator(NAME_END).zip(self.values.iter().copied())
     }
 
@@ -115,7 +122,7 @@ impl<'de> Visitor<'de> for ObjectVisitor {
         let (mut names, mut values) = (String::new(), Vec::new());
         while let Some((name, value)) = object.next_entry::<String, Option<serde_json::Number>>()? {
             names.extend(name.chars().filter(|letter| *letter != NAME_END).chain([NAME_END]));
-            values.push(value.and_then(|it| it.as_i128().map(Number::Integer).or(it.as_f64().map(Number::Float))));
+            values.push(value.and_then(|it| it.as_i128().map(Amount::Integer).or(it.as_f64().map(Amount::Float))));
         }
         Ok(FeatureValues { names: names.into(), values })
     }

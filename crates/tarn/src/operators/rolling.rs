@@ -20,7 +20,7 @@ use crate::step::pipe::Tag;
 use crate::step::rows::Rows;
 use crate::step::{Keys, Step};
 use crate::task::editing::Editing;
-use crate::task::queryable::Inspection;
+use crate::task::queryable::{Inspection, presented};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -341,7 +341,9 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
 pub(crate) fn show<A: Data>(it: &mut Inspection<'_>) -> Result<()> {
     let head = it.value::<Head<A>>(&row_key(it.key, HEAD))?;
     it.add("as_of_us", &head.as_ref().map(|head| head.newest_us));
-    it.add("aggregates", &head.map(|head| Vec::from_iter(head.frames.into_iter().map(|frame| frame.accumulator))));
+    let presenters = it.presenters;
+    let shown = |frame: &Frame<A>| presented(&frame.accumulator, presenters);
+    it.add("aggregates", &head.map(|head| Vec::from_iter(head.frames.iter().map(shown))));
     Ok(())
 }
 

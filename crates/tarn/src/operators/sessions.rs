@@ -12,7 +12,7 @@ use crate::step::fault::Result;
 use crate::step::lineage::Lineage;
 use crate::step::pipe::{Rank, Tag};
 use crate::task::editing::{Editing, Setting};
-use crate::task::queryable::Inspection;
+use crate::task::queryable::{Inspection, presented};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -179,7 +179,12 @@ where
 pub(crate) fn show<A: Data>(it: &mut Inspection<'_>) -> Result<()> {
     Deadlines::show(it)?;
     let open: Vec<Session<A>> = it.value(it.key)?.unwrap_or_default();
-    let describe = |Session { start_us, end_us, value, .. }| OpenWindow { start_us, end_us, value };
+    let presenters = it.presenters;
+    let describe = |it: Session<A>| OpenWindow {
+        start_us: it.start_us,
+        end_us: it.end_us,
+        value: presented(&it.value, presenters),
+    };
     it.add_list("windows", open.into_iter().map(describe));
     Ok(())
 }

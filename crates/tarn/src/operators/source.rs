@@ -15,6 +15,7 @@ use crate::step::fault::{Fault, Result};
 use crate::step::fusion::Held;
 use crate::step::lineage::Lineage;
 use crate::step::pipe::{Pipe, Rank, Tag};
+use crate::upgrade::gaps::Extent;
 use serde::{Serialize, Serializer};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,6 +81,16 @@ fn read_meta(bytes: &[u8]) -> Result<(Meta, EarlyTimes, Option<Boundary>)> {
     let assumed = if is_in_1970 { EarlyTimes::MadeUp } else { EarlyTimes::None };
     let (early_times, rest) = if rest.is_empty() { (assumed, rest) } else { postcard::take_from_bytes(rest)? };
     Ok((meta, early_times, Boundary::restore(rest)?))
+}
+
+/// How far the task with this meta has read.
+pub(crate) fn extent_in(meta: &[u8]) -> Result<Extent> {
+    let ((partitions, ..), _, boundary) = read_meta(meta)?;
+    let watermarks = || partitions.iter().flat_map(BTreeMap::values);
+    Ok(Extent {
+        highest_us: watermarks().map(|it| it.time_us).chain(boundary.map(|it| it.end_us())).max().unwrap_or(0),
+        lowest_us: watermarks().filter(|it| !it.is_idle).map(|it| it.time_us).min(),
+    })
 }
 
 pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;

@@ -22,7 +22,7 @@ use crate::step::pipe::{Pipe, Rank, Tag};
 use crate::step::station::salt_of;
 use crate::step::{KeyBytes, KeyId, Resolved, Step};
 use crate::task::editing::{Editing, Setting};
-use crate::task::queryable::Inspection;
+use crate::task::queryable::{Inspection, presented};
 use crate::upgrade::migration::Migration;
 use circling::Circling;
 use foldhash::HashSet;
@@ -631,7 +631,7 @@ fn read_meta(bytes: &[u8]) -> Result<(Meta<'_>, u64, Forgotten)> {
 /// Shows the key's value, which is null while it is the default.
 pub(crate) fn show<S: Data>(it: &mut Inspection<'_>) -> Result<()> {
     let value = it.value::<S>(it.key)?;
-    it.add("value", &value);
+    it.add("value", &value.map(|value| presented(&value, it.presenters)));
     Ok(())
 }
 

@@ -15,7 +15,7 @@ use crate::step::fault::{Fault, Result};
 use crate::step::lineage::Lineage;
 use crate::step::pipe::{Rank, Tag};
 use crate::task::editing::{Editing, Setting};
-use crate::task::queryable::Inspection;
+use crate::task::queryable::{Inspection, presented};
 use serde::Serialize;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -223,7 +223,7 @@ pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, windows: Windows) -> Result
     for end_us in ends_to_show(it, windows)? {
         let value = it.value::<Option<A>>(&[it.key, &end_us.to_be_bytes()].concat())?.flatten();
         let [start_us, end_us] = windows.bounds(end_us);
-        open.extend(value.map(|value| OpenWindow { start_us, end_us, value }));
+        open.extend(value.map(|value| OpenWindow { start_us, end_us, value: presented(&value, it.presenters) }));
         if open.len() > it.limit {
             break;
         }

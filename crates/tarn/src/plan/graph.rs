@@ -396,6 +396,25 @@ impl Program for Graph {
         self.succession.rename(former)
     }
 
+    fn sources_in(&self, former: &Plan) -> Vec<tarn_protocol::TaskId> {
+        self.succession.sources_in(former)
+    }
+
+    fn vet_past(&self, former: &Plan, metas: &[bytes::Bytes]) -> Result<(), String> {
+        let (Some(compiler), mut former) = (&self.succession.compiler, former.clone()) else { return Ok(()) };
+        let renames = self.succession.rename(&mut former);
+        compiler.vet_past(&former, &self.succession.past(&former, &renames, metas)?)
+    }
+
+    fn opens_gaps(&self, former: &Plan) -> bool {
+        !self.succession.openings(former).is_empty()
+    }
+
+    fn gaps_after(&self, former: &Plan, renames: &Renames, metas: &[bytes::Bytes]) -> Result<Vec<u8>, String> {
+        let past = self.succession.past(former, renames, metas)?;
+        postcard::to_stdvec(&self.succession.gaps_after(former, past)).map_err(|it| it.to_string())
+    }
+
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve> {
         crate::task::share::sieve_of
     }

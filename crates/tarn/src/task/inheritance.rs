@@ -10,12 +10,14 @@ use crate::interpreter::{Interpreter, KeyType, Map, Occasion, StateCheck, within
 use crate::operators::broadcast::slot_of_entry;
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
 use crate::step::fault::{Fault, blame, catch};
+use crate::upgrade::gaps::{self, Gaps};
 use crate::upgrade::outliving;
 use crate::upgrade::succession::Succession;
 use bytes::Bytes;
 use std::any::Any;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use tarn_connectors::partition_of;
 use tarn_plan::program::{Failure, Hints, Inheriting, Legacy, Plan, Renames};
 use tarn_plan::shape::Kind;
@@ -183,6 +185,7 @@ impl Inheriting for Task {
             let name_of = |stage: String| renames.get(&stage).cloned().unwrap_or(stage);
             meta.slots.rename(name_of);
             meta.parts = meta.parts.into_iter().map(|(stage, part)| (name_of(stage), part)).collect();
+            meta.parts.extend(Gaps::of(meta.parts.get(gaps::META_PART))?.renamed(renames).part());
             meta.defaults = meta.defaults.into_iter().map(|(stage, default)| (name_of(stage), default)).collect();
             Ok([&postcard::to_stdvec(&meta)?, after].concat())
         })
@@ -218,6 +221,12 @@ impl Inheriting for Task {
                 operator.note_filling(needs.filling(stage, former, heirs));
             }
         }
+    }
+
+    fn note_gaps(&mut self, gaps: &[u8]) -> Result<(), Failure> {
+        let gaps = blame(self.first_stage(), || Ok(postcard::from_bytes(gaps)?))?;
+        Rc::make_mut(&mut self.gaps).absorb(gaps, |_| true);
+        Ok(())
     }
 
     fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
@@ -268,6 +277,7 @@ impl Task {
             self.open_meta(meta, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
         self.keep_doubts(former)?;
+        self.keep_gaps(parts.get(gaps::META_PART), version)?;
         blame(self.first_stage(), || Schemas::forget(&slots, state))?;
         // Otherwise stages read their timers, and store afresh those that are still theirs.
         let keeps_timers = !is_rescaled && had_lineage == self.keeps_lineage;
@@ -306,6 +316,12 @@ impl Task {
             let suffixes = heirs.0.iter().map(|(slot, heir)| (*slot, heir.suffix_bytes)).collect();
             KeyShare { portion, suffixes }.apply(state, former_portion)?;
         }
+        Ok(())
+    }
+
+    fn keep_gaps(&mut self, part: Option<&Bytes>, version: u32) -> Result<(), Failure> {
+        let gaps = blame(self.first_stage(), || Gaps::of(part))?;
+        Rc::make_mut(&mut self.gaps).absorb(gaps, |stage| self.succession.keeps_gaps(stage, version));
         Ok(())
     }
 
@@ -389,6 +405,7 @@ impl Task {
             self.open_meta(meta, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
         self.keep_doubts(former)?;
+        self.keep_gaps(parts.get(gaps::META_PART), version)?;
         let portion = self.portion;
         for (stage, mut operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
             let Some(meta) = parts.get(stage) else { continue };

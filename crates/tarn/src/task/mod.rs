@@ -41,6 +41,7 @@ use crate::step::lineage::Lineage;
 use crate::step::rows::{Rows, Watch};
 use crate::step::{Keys, Step};
 use crate::task::spot_check::SpotChecks;
+use crate::upgrade::gaps::{self, Gaps};
 use crate::upgrade::succession::Succession;
 use key_sample::KeySample;
 use key_types::KeyTypes;
@@ -81,6 +82,7 @@ pub(crate) struct Task {
     randoms: Vec<Xoshiro256PlusPlus>,
     portion: Portion,
     succession: Succession,
+    gaps: Rc<Gaps>,
     loading: LoadedBefore,
     idle_lags: IdleLags,
     /// After a reshaping, see [`awaited_turn`](tarn_plan::program::Timekeeping::awaited_turn).
@@ -197,6 +199,7 @@ impl Task {
                 parallelism: wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism,
             },
             succession: graph.succession.clone(),
+            gaps: Rc::default(),
             loading: graph.loaded_before(wiring.setting.vertex),
             idle_lags: IdleLags::of(graph, wiring.setting.vertex),
             awaited_turn: 0,
@@ -306,6 +309,7 @@ impl Stages for Task {
             let occasion = Occasion::Step { clock_us: input.clock_us, secret: input.secret };
             return self.in_interpreter(occasion, |task| task.run(input, state, output));
         }
+        self.gaps.enter();
         let _models = self.use_models(&mut input.answers)?;
         self.with_schemas(|schemas| schemas.learn(&mut input.answers))?;
         if input.timers_max != Some(0) {
@@ -401,6 +405,7 @@ impl Restoring for Task {
             _ => blame(self.first_stage(), || read_meta(meta))?,
         };
         self.key_types.replace(key_types);
+        self.gaps = blame(self.first_stage(), || Gaps::of(parts.remove(gaps::META_PART).as_ref()))?.into();
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
             blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }
@@ -450,6 +455,7 @@ impl Restoring for Task {
         let default = |stage: &str| Some((stage.to_owned(), self.succession.defaults.get(stage)?.description.clone()));
         meta.defaults.extend(self.stage_names().filter_map(default));
         meta.figures = self.figures();
+        meta.parts.extend(self.gaps.part());
         let held = blame(self.first_stage(), || self.lanes().map_or(Ok(Vec::new()), |mut lanes| lanes.cut(state)))?;
         meta.parts.extend((!held.is_empty()).then(|| (lanes::META_PART.to_owned(), held.into())));
         for (stage, mut operator) in Member::stages(&mut self.members) {

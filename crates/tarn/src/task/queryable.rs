@@ -12,6 +12,7 @@ use crate::task::spelling::{KeyReader, spell_interpreted};
 use crate::upgrade::migration::Migration;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
+use std::any::Any;
 use std::collections::BTreeMap;
 use tarn_plan::program::Failure;
 use tarn_plan::query::{GivenKey, LocateError, Located, Query, RowReader, Shown};
@@ -25,10 +26,14 @@ pub(crate) type Json = Box<RawValue>;
 
 type Show = Box<dyn Fn(&mut Inspection<'_>) -> Result<()> + Send + Sync>;
 
+/// Gives a value of the stage's in the form that users know, if it is of a type that has another.
+pub(crate) type Present = Box<dyn Fn(&dyn Any) -> Option<Json> + Send + Sync>;
+
 /// How one stage's state is shown.
 pub(crate) struct View {
     keys: KeyReader,
     parts: Vec<Show>,
+    pub presenters: Vec<Present>,
 }
 
 /// One key's state in one stage, as it is being shown.
@@ -43,6 +48,7 @@ pub(crate) struct Inspection<'a> {
     pub limit: usize,
     /// Set it if there may be more than is shown.
     pub is_truncated: bool,
+    pub presenters: &'a [Present],
     rows: &'a mut dyn RowReader,
     migration: Migration,
     fields: BTreeMap<&'static str, Json>,
@@ -109,6 +115,11 @@ impl Inspection<'_> {
     }
 }
 
+/// One of a stage's own values, as its `presenters` or else its type would have it.
+pub(crate) fn presented(value: &impl Data, presenters: &[Present]) -> Json {
+    presenters.iter().find_map(|present| present(value)).unwrap_or_else(|| json(value))
+}
+
 /// A value that JSON cannot hold, such as a map whose keys are tuples, is shown as it is stored.
 #[inline(never)]
 pub(crate) fn json(value: &impl Serialize) -> Json {
@@ -133,7 +144,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         stage: &str,
         show: impl Fn(&mut Inspection<'_>) -> Result<()> + Send + Sync + 'static,
     ) {
-        let new = || View { keys: KeyReader::of::<K>(), parts: Vec::new() };
+        let new = || View { keys: KeyReader::of::<K>(), parts: Vec::new(), presenters: Vec::new() };
         self.graph.borrow_mut().views.entry(stage.to_owned()).or_insert_with(new).parts.push(Box::new(show));
     }
 }
@@ -167,8 +178,19 @@ impl Graph {
             let slot = slots.find(stage).ok_or_else(|| Fault::new("it has no slot in its task's state"))?;
             let migration = Migration::of(stage, &slots, &self.succession);
             let (limit, (fields, groups)) = (*limit as usize, Default::default());
-            let mut it =
-                Inspection { key, slot, meta: &meta, limit, is_truncated: false, rows, migration, fields, groups };
+            let presenters = self.views.get(stage).map_or(&[][..], |view| &view.presenters);
+            let mut it = Inspection {
+                key,
+                slot,
+                meta: &meta,
+                limit,
+                is_truncated: false,
+                presenters,
+                rows,
+                migration,
+                fields,
+                groups,
+            };
             self.views.get(stage).iter().flat_map(|view| &view.parts).try_for_each(|show| show(&mut it))?;
             it.fields.extend(it.groups.iter().map(|(group, fields)| (*group, json(fields))));
             Ok(Shown { json: json(&it.fields).get().to_owned(), is_truncated: it.is_truncated })

@@ -111,6 +111,11 @@ impl Replicated {
         })
     }
 
+    /// That of its last cut.
+    pub fn last_meta(&self) -> bytes::Bytes {
+        self.meta.clone().into()
+    }
+
     /// Takes what the `former` job's tasks had for it at their last cut, and goes on as a new primary would.
     pub fn inherit(
         &mut self,
@@ -118,6 +123,7 @@ impl Replicated {
         tasks: &mut [Replicated],
         heirs: &BTreeSet<String>,
         renames: &tarn_plan::program::Renames,
+        gaps: &[u8],
     ) -> Result<(), Error> {
         let TaskSetting { plan, vertex, index, .. } = self.recipe.setting.clone();
         for forebear in plan.forebears(vertex, index, former, heirs) {
@@ -145,6 +151,7 @@ impl Replicated {
             }
         }
         self.primary.stages.end_inheriting(former, heirs);
+        self.primary.stages.note_gaps(gaps)?;
         self.cut()?;
         // Inheriting forgets changes as it goes, so the standby is made afresh of every row.
         let mut copy = self.recipe.standby(&[])?;

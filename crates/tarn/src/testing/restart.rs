@@ -19,9 +19,13 @@ impl TestRun {
         })?;
         self.cut()?;
 
+        let metas = Vec::from_iter(program.sources_in(&former).iter().map(|it| self.tasks[it.index()].last_meta()));
+        program.vet_past(&self.plan, &metas)?;
+        let gaps = program.gaps_after(&former, &renames, &metas)?;
+
         let mut next = TestRun::of(program, parallelism)?;
         for task in &mut next.tasks {
-            task.inherit(&former, &mut self.tasks, &heirs, &renames)?;
+            task.inherit(&former, &mut self.tasks, &heirs, &renames, &gaps)?;
         }
         // Offsets go on rising, so that no two messages look alike.
         let next_offset = self.partitions.iter().map(|partition| partition.next_offset).max().unwrap_or(0);

@@ -22,6 +22,9 @@ pub struct Options {
     /// Print only the messages with this key, which is text or a whole number
     #[arg(long, allow_hyphen_values = true)]
     key: Option<String>,
+    /// Seek a number as a job writes it whose key encoding is little-endian, and not as Kafka's serializers do
+    #[arg(long, requires = "key")]
+    little_endian: bool,
     /// Where to begin: `start`, `end`, or an offset of the one partition
     #[arg(long, value_name = "OFFSET", default_value = "start", value_parser = place)]
     from: String,
@@ -56,14 +59,14 @@ fn place(text: &str) -> Result<String, String> {
 struct Wanted(Vec<Vec<u8>>);
 
 impl Wanted {
-    /// A number may be its digits, what Kafka's serializers make of it, or what Tarn's own encoding does.
-    fn of(key: Option<&str>) -> Wanted {
+    /// A number may be its digits or its bytes. In the other order, those would be another number's.
+    fn of(key: Option<&str>, is_little_endian: bool) -> Wanted {
         let mut all = Vec::from_iter(key.map(Vec::from));
         if let Some(number) = key.and_then(|it| it.parse::<i128>().ok().filter(|number| number.to_string() == it)) {
             let long = u64::try_from(number).or_else(|_| i64::try_from(number).map(i64::cast_unsigned));
             let short = u32::try_from(number).or_else(|_| i32::try_from(number).map(i32::cast_unsigned));
-            all.extend(long.into_iter().flat_map(|it| [it.to_be_bytes(), it.to_le_bytes()]).map(Vec::from));
-            all.extend(short.into_iter().flat_map(|it| [it.to_be_bytes(), it.to_le_bytes()]).map(Vec::from));
+            all.extend(long.map(if is_little_endian { u64::to_le_bytes } else { u64::to_be_bytes }).map(Vec::from));
+            all.extend(short.map(if is_little_endian { u32::to_le_bytes } else { u32::to_be_bytes }).map(Vec::from));
         }
         Wanted(all)
     }
@@ -81,7 +84,7 @@ impl Wanted {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let wanted = Wanted::of(options.key.as_deref());
+    let wanted = Wanted::of(options.key.as_deref(), options.little_endian);
     if let Some(brokers) = &options.kafka {
         return kafka::run(brokers, &options, &wanted).await;
     }

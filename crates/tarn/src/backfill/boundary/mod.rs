@@ -83,6 +83,11 @@ impl Boundary {
         Ok(Some(Boundary::of(meta, matching, KnownRows::stored(count as usize))))
     }
 
+    /// See [`Edge::end_us`].
+    pub fn end_us(&self) -> u64 {
+        self.meta.edge.end_us
+    }
+
     /// Gives true once all is loaded.
     pub fn load_slice(&mut self, state: &mut State) -> Result<bool> {
         self.rows.load_slice(state)

@@ -6,7 +6,7 @@ use crate::encoding::Data;
 use crate::operators::older_rows;
 use crate::operators::windows::{OpenWindow, ends_to_show};
 use crate::step::fault::Result;
-use crate::task::queryable::Inspection;
+use crate::task::queryable::{Inspection, presented};
 
 /// Each block has a timer at the end of one of its windows, so it looks for those that end among the stage's timers.
 pub(crate) fn show<A: Data + Default>(it: &mut Inspection<'_>, layout: Layout, merge: Option<&Merge<A>>) -> Result<()> {
@@ -28,7 +28,7 @@ pub(crate) fn show<A: Data + Default>(it: &mut Inspection<'_>, layout: Layout, m
             open.push(OpenWindow {
                 start_us,
                 end_us,
-                value: block.close(window, layout.last, merge)?.map_err(|it| it.fault)?,
+                value: presented(&block.close(window, layout.last, merge)?.map_err(|it| it.fault)?, it.presenters),
             });
         }
         if open.len() > it.limit {
