@@ -25,6 +25,8 @@ CLOCKS = [
     datetime.today,
     date.today,
     uuid.uuid1,
+    # Python has had these since 3.14. They keep their last time in the process.
+    *(getattr(uuid, it) for it in ["uuid6", "uuid7"] if hasattr(uuid, it)),
     time.monotonic,
     time.monotonic_ns,
     time.perf_counter,

@@ -79,6 +79,15 @@ def test_a_partition_that_was_read_far_ahead_counts(rehearsal: Rehearsal) -> Non
     assert [json.loads(it)["n"] for it in reply["outputs"]["o"]] == [None, 2]
 
 
+def test_a_table_that_has_had_no_watermark_counts_as_read_up_to_the_clock(rehearsal: Rehearsal) -> None:
+    untimed = TABLES.replace(", WATERMARK FOR at AS at - INTERVAL '5' SECOND", "")
+    rule = f"INSERT INTO o SELECT id, count(*) {RANGE} FROM t"
+    first, second = ({"sql": it, "parallelism": 1} for it in [untimed, TABLES + rule])
+    early, later = ({"send": [["t", "", json.dumps(row(it))]]} for it in range(2))
+    reply = rehearsal.run([{"start": first}, early, {"restart": second}, later, "end"])
+    assert reply["outputs"]["o"] == ['{"id":1,"n":null}']
+
+
 def test_a_new_rule_leaves_out_the_windows_that_had_begun(rehearsal: Rehearsal) -> None:
     rule = MINUTES("count(id)", "t")
     assert written(rehearsal, ("", range(4)), (rule, range(4, 12))) == {1: 6}
@@ -143,10 +152,12 @@ def test_a_frame_goes_on_filling_through_a_kill_and_a_savepoint(tmp_path: Path, 
         job.send("t", row(4), row(5))
         assert job.values("o", 1) == [{"id": 4, "n": None}]
         job.tarn("savepoint", str(tmp_path / "saved"))
-    with start(tmp_path / "next", rule, "--from", str(tmp_path / "saved"), "--yes") as job:
+    another = f"CREATE TABLE p (n BIGINT); INSERT INTO p SELECT count(*) {RANGE} FROM t;"
+    with start(tmp_path / "next", rule + another, "--from", str(tmp_path / "saved"), "--yes") as job:
         job.await_protection()
-        job.send("t", *map(row, range(6, 9)))
-        assert [it["n"] for it in job.values("o", 3)] == [None, None, 4]
+        job.send("t", *map(row, range(6, 11)))
+        assert [it["n"] for it in job.values("o", 5)] == [None, None, 4, 4, 4]
+        assert [it["n"] for it in job.values("p", 4)] == [None, None, None, 4]
 
 
 def test_a_rule_that_a_backfill_has_lacked_fills_from_the_end_of_its_files(tmp_path: Path) -> None:

@@ -44,7 +44,7 @@ def state_in(job: Launcher, stage: str, key: str) -> str:
 
 def test_a_rule_passes_on_its_messages_keys(rules: Launcher) -> None:
     assert [json.loads(it).get("key") for it in rules.lines("copies", 2)] == ["a", "b"]
-    assert json.loads(rules.lines("o", 1)[0])["key"] == '["a",-4321]'
+    assert json.loads(rules.lines("o", 1)[0])["key"] == ["a", -4321]
 
 
 @pytest.mark.parametrize(

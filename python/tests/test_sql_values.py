@@ -153,7 +153,7 @@ def test_keys_that_differ_only_in_their_brackets_can_be_grouped_by_together(rehe
         "SELECT max(a), max(b) FROM v GROUP BY date_trunc('hour', at)",
         "SELECT a, b FROM v GROUP BY date_trunc('hour', at), b, a",
         "SELECT max(a) OVER w + INTERVAL '0' DAY, max(b) OVER w + INTERVAL '0' DAY FROM v WINDOW w AS (ORDER BY at ROWS 1 PRECEDING)",
-        "SELECT max(a), max(b) FROM (SELECT * FROM v UNION ALL SELECT * FROM v) GROUP BY date_trunc('hour', at::TIMESTAMP(3))",
+        "SELECT max(a), max(b) FROM (SELECT * FROM v UNION ALL SELECT * FROM v) GROUP BY date_trunc('hour', at)",
     ],
 )
 def test_a_cast_to_milliseconds_is_not_taken_for_the_exact_one(rehearsal: Rehearsal, query: str) -> None:

@@ -64,6 +64,11 @@ def test_in_kafka(tmp_path: Path) -> None:
                     assert all(following.stdout.readline() for _ in range(COUNT // 10))
                     produce(COUNT, COUNT + 1)
                     assert json.loads(following.stdout.readline())["value"] == COUNT + 1
+                    grow = ["--bootstrap-server", address, "--alter", "--topic", "by-text", "--partitions", "9"]
+                    subprocess.run([str(SERVERS), "tool", "TopicCommand", *grow], check=True)
+                    to_the_last = ["kcat", "-b", address, "-P", "-t", "by-text", "-p", "8", "-k", "card 1"]
+                    wait_for(lambda: subprocess.run(to_the_last, input=b"-1").returncode == 0)
+                    assert json.loads(following.stdout.readline())["partition"] == 8
                 finally:
                     following.kill()
 

@@ -21,6 +21,7 @@ use crate::models::Model;
 use crate::outline::Outline;
 use crate::query::{GivenKey, LocateError, Located, Query, RowReader, Shown};
 use crate::shape::{Shape, unconfirmed};
+use crate::task_meta::SourceMeta;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::thread::{Pid, gettid};
@@ -55,14 +56,14 @@ pub trait Program: Send + Sync {
     /// The tasks of `former` whose metas say how far it has read, if a compiler wants to know.
     fn sources_in(&self, former: &Plan) -> Vec<TaskId>;
 
-    /// Why it cannot go on from `former` after all, given the stages' metas of [those tasks](Program::sources_in).
-    fn vet_past(&self, former: &Plan, metas: &[bytes::Bytes]) -> Result<(), String>;
+    /// Why it cannot go on from `former` after all, given the metas of [those tasks](Program::sources_in).
+    fn vet_past(&self, former: &Plan, metas: &[SourceMeta]) -> Result<(), String>;
 
     /// Whether some stage will lack what `former`, which has been renamed, has read.
     fn opens_gaps(&self, former: &Plan) -> bool;
 
     /// What its stages lack then, and until when. It takes the same metas.
-    fn gaps_after(&self, former: &Plan, renames: &Renames, metas: &[bytes::Bytes]) -> Result<Vec<u8>, String>;
+    fn gaps_after(&self, former: &Plan, renames: &Renames, metas: &[SourceMeta]) -> Result<Vec<u8>, String>;
 
     /// What [`Folder::set_sieves`](tarn_state::Folder::set_sieves) needs, for the states that its tasks have adopted a share of.
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve>;

@@ -26,6 +26,21 @@ pub struct TaskMeta {
     pub begun: Begun,
 }
 
+/// What a source's task has left that says how far it had read.
+#[derive(Default)]
+pub struct SourceMeta {
+    /// Empty if its part is damaged.
+    pub stages: Bytes,
+    /// The clock of its last step, if it is past the start of any partition.
+    pub read_by_us: Option<u64>,
+}
+
+impl From<TaskMeta> for SourceMeta {
+    fn from(TaskMeta { positions, clock_us, stages, .. }: TaskMeta) -> SourceMeta {
+        SourceMeta { stages, read_by_us: positions.values().any(|it| it.offset > 0).then_some(clock_us) }
+    }
+}
+
 /// Which record of starting offsets is a source's. It is part of each of its tasks' metas.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Began {

@@ -29,14 +29,9 @@ impl Meaning {
         Meaning { exact: Meaning::of("rounded", [self]).exact, ..self }
     }
 
-    /// Whether the two differ at most by such rounding.
-    pub fn is_near(self, other: Meaning) -> bool {
-        self.stored == other.stored
-    }
-
-    /// What an id is made of, where it must differ from those of `others`. That is itself, unless it is near to one of them.
+    /// What an id is made of, where it must differ from those of `others`. That is itself, unless one differs only by rounding.
     pub fn among(self, others: impl IntoIterator<Item = Meaning>) -> Meaning {
-        let has_twin = others.into_iter().any(|it| it.is_near(self) && it != self);
+        let has_twin = others.into_iter().any(|it| it.stored == self.stored && it != self);
         if has_twin { Meaning { stored: self.exact, ..self } } else { self }
     }
 

@@ -6,10 +6,9 @@ use super::input_check::{sort, sound_part};
 use crate::job::{Job, outline, plan_of};
 use crate::refusal::Refusal;
 use anyhow::{Result, anyhow};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tarn_connectors::retry::persist;
-use tarn_plan::task_meta::TaskMeta;
+use tarn_plan::task_meta::{SourceMeta, TaskMeta};
 use tarn_protocol::{Record, TaskId, Tick, meta_of_part};
 
 const READS_AT_ONCE: usize = 16;
@@ -28,11 +27,13 @@ pub async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
     job.program.vet_past(&former, &metas).map_err(refuse)
 }
 
-async fn metas_of(job: &Job, record: &Record, tasks: &[TaskId]) -> Result<Vec<Bytes>> {
+async fn metas_of(job: &Job, record: &Record, tasks: &[TaskId]) -> Result<Vec<SourceMeta>> {
     let instance = &job.instance_of(&record.assignment)?;
     let read = |task| async move {
-        let Some(part) = sound_part(instance, task, record.progress.checkpoint).await? else { return Ok(Bytes::new()) };
-        Ok(postcard::from_bytes::<TaskMeta>(&meta_of_part(&part).map_err(|reason| anyhow!(reason))?)?.stages)
+        let Some(part) = sound_part(instance, task, record.progress.checkpoint).await? else {
+            return Ok(SourceMeta::default());
+        };
+        Ok(postcard::from_bytes::<TaskMeta>(&meta_of_part(&part).map_err(|reason| anyhow!(reason))?)?.into())
     };
     stream::iter(tasks.to_vec()).map(read).buffered(READS_AT_ONCE).try_collect().await
 }

@@ -83,15 +83,15 @@ impl Compiler {
         let matching = matching.map_err(|refusal| on.iter().chain(also).fold(refusal, |it, expr| it.near(expr)))?;
         if let Some((name, Changes { key, join_key, .. })) = &changing {
             // By any other column, a row that has changed would stay under its old value too.
-            let joined = BTreeSet::from_iter(conditions.keys[1].iter().map(|it| it.meaning.stored));
-            if joined != key.iter().map(|it| it.slot.meaning.stored).collect() {
+            let joined = BTreeSet::from_iter(conditions.keys[1].iter().map(|it| it.meaning));
+            if joined != key.iter().map(|it| it.slot.meaning).collect() {
                 let refusal = Refusal::new(format!(
                     "table {name} must be joined by the columns of its PRIMARY KEY, with values of their types, and by no \
                      others; use WHERE for those"
                 ));
                 return Err(on.iter().skip(1).fold(refusal, |it, expr| it.near(expr)));
             }
-            let column_of = |joined: &Typed| key.iter().find(|it| it.slot.meaning.is_near(joined.meaning));
+            let column_of = |joined: &Typed| key.iter().find(|it| it.slot.meaning == joined.meaning);
             join_key
                 .get_or_init(|| conditions.keys[1].iter().filter_map(column_of).map(|it| it.slot.clone()).collect());
         }

@@ -13,6 +13,7 @@ use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::{Slot, message_key};
 use crate::succession::effects::{Effect, Logic};
+use crate::succession::traits::Mark;
 use crate::syntax::UNNAMED;
 use crate::types::Type;
 use datafusion_common::DFSchema;
@@ -135,12 +136,12 @@ impl Relation {
     }
 
     pub fn is_time(&self, column: &Typed) -> bool {
-        self.times.iter().any(|time| time.is_near(column.meaning))
+        self.times.contains(&column.meaning)
     }
 
     /// How far `column` is after the event time, if that is the same for all rows.
     pub fn offset_us(&self, column: &Typed) -> Option<i64> {
-        let edge = self.edges_us.iter().find(|(edge, _)| edge.is_near(column.meaning));
+        let edge = self.edges_us.iter().find(|(edge, _)| *edge == column.meaning);
         edge.map(|(_, offset_us)| *offset_us).or(self.is_time(column).then_some(0))
     }
 
@@ -148,7 +149,7 @@ impl Relation {
     pub fn period(&self, keys: &[Typed]) -> Option<Duration> {
         let periods =
             self.times.iter().flat_map(|time| functions::periods_of(*time)).chain(self.periods.iter().copied());
-        periods.filter(|(start, _)| keys.iter().any(|key| key.meaning.is_near(*start))).map(|(_, length)| length).min()
+        periods.filter(|(start, _)| keys.iter().any(|key| key.meaning == *start)).map(|(_, length)| length).min()
     }
 
     /// Fails unless `column` is the event time, which `what` needs.
@@ -220,11 +221,10 @@ impl Relation {
         let conditions = Vec::from_iter(filters.iter().map(|it| it.value.clone()));
         let program = Arc::new(Program::new(&self.slots, &conditions, &outputs, tags)?);
         let (scope, has_filters) = (scope.to_owned(), !filters.is_empty());
-        let constants = outputs.iter().filter(|(_, it)| it.expr.as_literal().is_some_and(|it| !it.is_null()));
         let effect = Effect {
             conditions: filters.iter().map(|it| it.logic.clone()).collect(),
             columns: outputs.iter().map(|(slot, it)| (slot.id.clone(), it.expr.clone())).collect(),
-            constants: constants.map(|(_, it)| it.meaning).collect(),
+            marks: outputs.iter().map(|(_, it)| Mark::of(it)).collect(),
             ..Effect::default()
         };
         self.history.extend(filters.into_iter().filter(|it| !it.value.is_ambient()).map(Redo::Filter));

@@ -12,6 +12,7 @@ use crate::rows::json::{Reader, Writer};
 use crate::rows::{Row, Slot, avro};
 use crate::succession::effects::Effect;
 use crate::succession::routes::Route;
+use crate::succession::traits::Mark;
 use crate::succession::{self, Discard, INSERT_INTO};
 use crate::syntax::Statement;
 use crate::syntax::table::Table;
@@ -59,6 +60,7 @@ struct Insert {
     /// One for each of the table's columns.
     slots: Vec<Slot>,
     values: Vec<Typed>,
+    marks: Vec<Mark>,
 }
 
 impl Compiler {
@@ -137,11 +139,11 @@ impl Compiler {
         let mut kept = builder.kept.into_inner();
         kept.iter_mut().for_each(|it| it.stem = self.stages.get(&it.stage).unwrap_or(&it.stage).clone());
         let mut outputs = BTreeMap::<String, Vec<Route>>::new();
-        for Insert { table, node, slots, values } in &self.inserts {
+        for Insert { table, node, slots, values, marks } in &self.inserts {
             let output = table.postgres_table.as_ref().unwrap_or(&table.stream);
             let names = table.columns.iter().map(|it| it.slot.name.to_ascii_lowercase());
             let columns = Vec::from_iter(names.zip(slots.iter().zip(values)));
-            let routes = node.paths().into_iter().map(|path| Route::new(path, &columns));
+            let routes = node.paths().into_iter().map(|path| Route::new(path, &columns, marks.clone()));
             outputs.entry(format!("{INSERT_INTO}{output}")).or_default().extend(routes);
         }
         succession::declare(&builder.job, &kept, outputs, self.discards);
@@ -289,7 +291,8 @@ impl Compiler {
         }
         let values = wanted.iter().map(|(_, value)| value.clone()).collect();
         let slots = relation.settle_named(&table.name, wanted, Keeping::Needed)?;
-        self.inserts.push(Insert { table, node: relation.node, slots, values });
+        let marks = relation.columns.iter().map(Mark::of).collect();
+        self.inserts.push(Insert { table, node: relation.node, slots, values, marks });
         self.refuse_loops()
     }
 }

@@ -1,6 +1,7 @@
 //! What each part of a plan does with the fields of a row, and so what comes of a field that a stored row lacks.
 
 use super::filling::Lacks;
+use super::traits::Mark;
 use crate::expression::Typed;
 use crate::expression::functions::LABELLED;
 use crate::meaning::Meaning;
@@ -18,8 +19,8 @@ use std::sync::Arc;
 pub struct Effect {
     pub conditions: Vec<Logic>,
     pub columns: Vec<(Arc<str>, Expr)>,
-    /// Of those columns that have one value, and not null.
-    pub constants: Vec<Meaning>,
+    /// One for each of those columns.
+    pub marks: Vec<Mark>,
     /// Each result, with all that it depends on.
     pub aggregates: Vec<(Arc<str>, Vec<Arc<str>>)>,
     /// Those of a window, or of each side of a join.

@@ -10,8 +10,11 @@ use tarn::interpreter::{Opening, Past};
 impl Upgrade<'_> {
     pub(super) fn openings(&self) -> Vec<Opening> {
         let mut all = BTreeMap::<_, u64>::new();
+        // A source that a savepoint has counts even if it is to start elsewhere. One that is new has no extent.
         for route in self.own.outputs.values().flatten() {
-            let Some(source) = self.kept(route.stages()[0]).filter(|it| self.is_inherited(&it.stage)) else { continue };
+            let Some(source) = self.kept(route.stages()[0]).filter(|it| !self.is_discarded(&it.stage)) else {
+                continue;
+            };
             let former_us = self.notes.as_ref().and_then(|it| it.lags_us.get(&source.stage)).copied();
             let lag_us = former_us.unwrap_or(source.lag.unwrap_or_default().as_micros() as u64);
             // By then, the rows that wait now have left all the stages so far.

@@ -8,7 +8,7 @@ pub mod filling;
 mod gaps;
 mod names;
 pub mod routes;
-mod traits;
+pub mod traits;
 
 use crate::plan::stream::{Kept, Term};
 use crate::rows::Side;
@@ -342,9 +342,14 @@ impl<'a> Upgrade<'a> {
     /// The ids of the fields that this version would look for in the rows of a stage, and not find there.
     fn lacking_fields(&self, own: &'a Kept) -> Vec<&'a str> {
         let Some(hints) = self.former.terms.hints.get(&own.stage) else { return Vec::new() };
-        // Up to stored format 28, a window noted none.
+        // Up to stored format 28, a window noted only the aggregates that had names.
         if !hints.keys().any(|it| it.starts_with(TYPE_OF)) {
-            return Vec::new();
+            let is_new = |name: &str| {
+                own.terms
+                    .get(&Term::Aggregate(name.to_owned()))
+                    .is_some_and(|meaning| hints.values().all(|it| it != meaning))
+            };
+            return own.names.iter().filter(|(_, name)| is_new(name)).map(|(id, _)| &**id).collect();
         }
         // A union's column may get another definition, and the rows that wait keep the old. But it may not get another's name.
         let stored = self.notes.as_ref().and_then(|it| it.meanings.get(&own.stage));
@@ -363,8 +368,10 @@ impl<'a> Upgrade<'a> {
 
     /// Whether the rows of a stage have a field that this version does not know, other than one that was computed.
     fn has_dropped_field(&self, own: &Kept) -> bool {
-        let mut stored = self.former.terms.hints[&own.stage].keys().filter_map(|it| it.strip_prefix(TYPE_OF));
-        stored.any(|id| !id.contains(UNNAMED) && !own.names.contains_key(id))
+        self.former.terms.hints[&own.stage].iter().any(|(hint, words)| match hint.strip_prefix(TYPE_OF) {
+            Some(id) => !id.contains(UNNAMED) && !own.names.contains_key(id),
+            None => hint.starts_with(AGGREGATE) && own.contents.iter().all(|it| it.to_string() != *words),
+        })
     }
 
     fn outline<'s>(&self, stages: impl IntoIterator<Item = &'s str>, rule: Option<&'s Rule>) -> Outline<'s> {

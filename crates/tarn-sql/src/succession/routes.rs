@@ -4,6 +4,7 @@
 //! alike have stayed, and the rest have been edited, added or dropped.
 
 use super::effects::{Clause, Harm, Harmed, Hop, Logic, Path};
+use super::traits::Mark;
 use crate::expression::Typed;
 use crate::meaning::Meaning;
 use crate::rows::Slot;
@@ -15,6 +16,8 @@ pub struct Route {
     path: Path,
     /// The id of the slot that fills each of the output's columns.
     slots: Vec<(String, Arc<str>)>,
+    /// Those of the query's columns, before they get the output's types.
+    pub marks: Vec<Mark>,
     pub rule: Rule,
 }
 
@@ -53,7 +56,7 @@ pub struct Matching<'a> {
 }
 
 impl Route {
-    pub fn new(path: Path, columns: &[(String, (&Slot, &Typed))]) -> Route {
+    pub fn new(path: Path, columns: &[(String, (&Slot, &Typed))], marks: Vec<Mark>) -> Route {
         let written = columns.iter().filter_map(|(name, (_, value))| match value.expr.as_literal() {
             Some(constant) => (!constant.is_null()).then(|| (name.clone(), value.meaning.short())),
             None => Some((name.clone(), String::new())),
@@ -61,7 +64,7 @@ impl Route {
         let conditions = path.hops.iter().flat_map(|hop| &hop.effect.conditions).map(|it| it.clause()).collect();
         let slots = columns.iter().map(|(name, (slot, _))| (name.clone(), slot.id.clone())).collect();
         let meanings = columns.iter().map(|(name, (_, value))| Meaning::of(name, [value.meaning]).short()).collect();
-        Route { path, slots, rule: Rule { conditions, columns: written.collect(), meanings } }
+        Route { path, slots, marks, rule: Rule { conditions, columns: written.collect(), meanings } }
     }
 
     pub fn hops(&self) -> &[Hop] {

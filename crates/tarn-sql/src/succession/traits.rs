@@ -3,6 +3,7 @@
 //! A rule has no name, and its place in the file means nothing. So it is known by what it does with a stage's rows.
 
 use super::routes::Route;
+use crate::expression::Typed;
 use crate::meaning::Meaning;
 use crate::plan::stream::Kept;
 use serde::{Deserialize, Serialize};
@@ -27,16 +28,29 @@ pub const KINDS: [Kind; 5] = [Kind::Whole, Kind::Constant, Kind::State, Kind::Co
 /// Short hashes of what the rules that read one stage do from there on.
 pub type Traits = BTreeMap<Kind, BTreeSet<String>>;
 
+/// The trait that a column gives its rule.
+#[derive(Clone, Copy)]
+pub struct Mark(Kind, Meaning);
+
+impl Mark {
+    pub fn of(column: &Typed) -> Mark {
+        let is_constant = column.expr.as_literal().is_some_and(|it| !it.is_null());
+        Mark(if is_constant { Kind::Constant } else { Kind::Column }, column.meaning)
+    }
+}
+
 /// For each stage but the sources.
 pub fn find(kept: &[Kept], outputs: &BTreeMap<String, Vec<Route>>) -> BTreeMap<String, Traits> {
     let kept = BTreeMap::from_iter(kept.iter().map(|it| (&it.stage, it)));
     let mut all = BTreeMap::<String, Traits>::new();
     for (output, route) in outputs.iter().flat_map(|(output, routes)| routes.iter().map(move |it| (output, it))) {
-        let columns = route.rule.meanings.iter().cloned().chain([Meaning::of(output, []).short()]);
-        let mut onward = Traits::from([(Kind::Column, columns.collect())]);
+        let mut onward = Traits::from([(Kind::Column, [hash_of(route.rule.meanings.iter().chain([output]))].into())]);
+        for Mark(kind, meaning) in &route.marks {
+            onward.entry(*kind).or_default().insert(meaning.short());
+        }
         for hop in route.hops().iter().rev() {
             let mut note = |kind, meaning: Meaning| onward.entry(kind).or_default().insert(meaning.short());
-            hop.effect.constants.iter().for_each(|it| _ = note(Kind::Constant, *it));
+            hop.effect.marks.iter().for_each(|Mark(kind, it)| _ = note(*kind, *it));
             hop.effect.conditions.iter().for_each(|it| _ = note(Kind::Condition, it.meaning()));
             hop.stages.iter().flat_map(|it| &kept[it].contents).for_each(|it| _ = note(Kind::State, *it));
             for stage in &hop.stages {

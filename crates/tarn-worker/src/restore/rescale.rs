@@ -206,7 +206,8 @@ impl Heir {
             let section = exchange.await_sections(index).await?.pop().expect("the gaps are put for all heirs");
             return Ok(Some(exchange.read_section(section).await?.1));
         }
-        let gaps = Bytes::from(program.gaps_after(former, &self.renames, &self.metas_of(sources, checkpoint).await)?);
+        let metas = Vec::from_iter(self.task_metas(sources, checkpoint).await.into_iter().map(Into::into));
+        let gaps = Bytes::from(program.gaps_after(former, &self.renames, &metas)?);
         if let Some(exchange) = exchange {
             let gaps = gaps.clone();
             exchange.write(move |put| Ok(put(None, &gaps))).await?;
@@ -216,11 +217,15 @@ impl Heir {
 
     /// The stages' metas of some former tasks. Their own heirs report those that are damaged.
     async fn metas_of(&self, siblings: Vec<TaskId>, checkpoint: SnapshotId) -> Vec<Bytes> {
+        self.task_metas(siblings, checkpoint).await.into_iter().map(|meta| meta.stages).collect()
+    }
+
+    async fn task_metas(&self, tasks: Vec<TaskId>, checkpoint: SnapshotId) -> Vec<TaskMeta> {
         let read = |task| async move {
             let part = read_part(&self.process, &self.instance, SnapshotId { task, ..checkpoint }).await.ok()?;
-            Some(open_meta(&meta_at_rest(&part).ok()?).ok()?.stages)
+            open_meta(&meta_at_rest(&part).ok()?).ok()
         };
-        stream::iter(siblings).map(read).buffered(READS_AT_ONCE).map(Option::unwrap_or_default).collect().await
+        stream::iter(tasks).map(read).buffered(READS_AT_ONCE).map(Option::unwrap_or_default).collect().await
     }
 
     /// A forebear's rows and its meta.

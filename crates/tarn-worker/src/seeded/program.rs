@@ -9,6 +9,7 @@ use tarn_plan::models::Model;
 use tarn_plan::outline::Outline;
 use tarn_plan::program::{BroadcastCache, Failure, Plan, Program, Stages, TaskSetting};
 use tarn_plan::query::{GivenKey, LocateError, Located, Query, RowReader, Shown};
+use tarn_plan::task_meta::SourceMeta;
 use tarn_protocol::VertexId;
 
 pub struct OneTask;
@@ -57,9 +58,9 @@ impl Program for OneTask {
         fn heirs_of_rows(&Plan) -> Result<BTreeSet<String>, String>;
         fn rename(&mut Plan) -> tarn_plan::program::Renames;
         fn sources_in(&Plan) -> Vec<tarn_protocol::TaskId>;
-        fn vet_past(&Plan, &[bytes::Bytes]) -> Result<(), String>;
+        fn vet_past(&Plan, &[SourceMeta]) -> Result<(), String>;
         fn opens_gaps(&Plan) -> bool;
-        fn gaps_after(&Plan, &tarn_plan::program::Renames, &[bytes::Bytes]) -> Result<Vec<u8>, String>;
+        fn gaps_after(&Plan, &tarn_plan::program::Renames, &[SourceMeta]) -> Result<Vec<u8>, String>;
         fn own_stages(&str) -> Vec<String>;
         fn find_reload_obstacle(&str, &[u8]) -> Result<Option<&'static str>, String>;
         fn names_starting_offsets(&str) -> bool;

@@ -187,6 +187,9 @@ impl Job {
                 ahead_max_us: watermarks.map_or(0, |watermarks| micros(watermarks.ahead_max)),
                 has_made_up_times: wiring.graph.has_made_up_times(wiring.setting.vertex),
                 partitions: None,
+                notes_extent: wiring.graph.succession.compiler.is_some()
+                    && time_of.is_some()
+                    && !wiring.follows_event_time(),
                 dormant: BTreeSet::new(),
                 boundary: None,
                 pacing: Pacing::new(wiring),

@@ -48,6 +48,8 @@ pub(crate) struct Source<T, F> {
     pub has_made_up_times: bool,
     /// Each partition's watermark, once it is known which partitions the task has.
     pub partitions: Option<BTreeMap<u32, Watermark>>,
+    /// Whether it keeps those though no stage waits for them, for one that an upgrade [may add](crate::upgrade::gaps).
+    pub notes_extent: bool,
     /// The partitions that have had no message since they were idle. Unlike idleness, no new primary takes this back.
     pub dormant: BTreeSet<u32>,
     pub pacing: Pacing,
@@ -83,14 +85,13 @@ fn read_meta(bytes: &[u8]) -> Result<(Meta, EarlyTimes, Option<Boundary>)> {
     Ok((meta, early_times, Boundary::restore(rest)?))
 }
 
-/// How far the task with this meta has read.
-pub(crate) fn extent_in(meta: &[u8]) -> Result<Extent> {
+/// How far the task with this meta has read, if it has noted the times.
+pub(crate) fn extent_in(meta: &[u8]) -> Result<Option<Extent>> {
     let ((partitions, ..), _, boundary) = read_meta(meta)?;
     let watermarks = || partitions.iter().flat_map(BTreeMap::values);
-    Ok(Extent {
-        highest_us: watermarks().map(|it| it.time_us).chain(boundary.map(|it| it.end_us())).max().unwrap_or(0),
-        lowest_us: watermarks().filter(|it| !it.is_idle).map(|it| it.time_us).min(),
-    })
+    let highest_us = watermarks().map(|it| it.time_us).chain(boundary.map(|it| it.end_us())).max();
+    let lowest_us = watermarks().filter(|it| !it.is_idle).map(|it| it.time_us).min();
+    Ok(highest_us.map(|highest_us| Extent { highest_us, lowest_us }))
 }
 
 pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
@@ -104,6 +105,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         }
         let mut rejects = self.rejects.write();
         let (key, messages) = (step.keys.add(&[]), step.input.messages);
+        if self.notes_extent && !messages.is_empty() {
+            self.partitions.get_or_insert_default();
+        }
         if !self.dormant.is_empty() {
             let runs = messages.chunk_by(|one, next| one.partition == next.partition);
             runs.for_each(|run| _ = self.dormant.remove(&run[0].partition));

@@ -33,6 +33,7 @@ use tarn_plan::outline::Outline;
 use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Renames, Stages, TaskSetting, Terms};
 use tarn_plan::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_plan::shape::Shape;
+use tarn_plan::task_meta::SourceMeta;
 use tarn_protocol::VertexId;
 
 /// Makes one task's copy of something.
@@ -400,7 +401,7 @@ impl Program for Graph {
         self.succession.sources_in(former)
     }
 
-    fn vet_past(&self, former: &Plan, metas: &[bytes::Bytes]) -> Result<(), String> {
+    fn vet_past(&self, former: &Plan, metas: &[SourceMeta]) -> Result<(), String> {
         let (Some(compiler), mut former) = (&self.succession.compiler, former.clone()) else { return Ok(()) };
         let renames = self.succession.rename(&mut former);
         compiler.vet_past(&former, &self.succession.past(&former, &renames, metas)?)
@@ -410,7 +411,7 @@ impl Program for Graph {
         !self.succession.openings(former).is_empty()
     }
 
-    fn gaps_after(&self, former: &Plan, renames: &Renames, metas: &[bytes::Bytes]) -> Result<Vec<u8>, String> {
+    fn gaps_after(&self, former: &Plan, renames: &Renames, metas: &[SourceMeta]) -> Result<Vec<u8>, String> {
         let past = self.succession.past(former, renames, metas)?;
         postcard::to_stdvec(&self.succession.gaps_after(former, past)).map_err(|it| it.to_string())
     }

@@ -158,10 +158,8 @@ impl Graph {
 
     pub(crate) fn locate_key(&self, stage: &str, key: GivenKey<'_>) -> Result<Located, LocateError> {
         let (vertex, view) = self.find_view(stage)?;
-        Ok(Located {
-            vertex,
-            readings: view.keys.read(self.interpreter.as_deref(), stage, key).map_err(LocateError::Key)?,
-        })
+        let readings = view.keys.read(self.interpreter.as_deref(), stage, key).and_then(|it| self.respell(stage, it));
+        Ok(Located { vertex, readings: readings.map_err(LocateError::Key)? })
     }
 
     pub(crate) fn spell_key_of(&self, vertex: VertexId, key: &[u8]) -> Option<String> {

@@ -3,6 +3,7 @@
 use super::TestRun;
 use crate::{Error, Job};
 use tarn_plan::program::Plan;
+use tarn_plan::task_meta::SourceMeta;
 
 impl TestRun {
     /// Processes all that was sent and stops, as `tarn stop` would, and goes on from there as `job`. The clock, the
@@ -19,7 +20,10 @@ impl TestRun {
         })?;
         self.cut()?;
 
-        let metas = Vec::from_iter(program.sources_in(&former).iter().map(|it| self.tasks[it.index()].last_meta()));
+        let metas = Vec::from_iter(program.sources_in(&former).iter().map(|task| SourceMeta {
+            stages: self.tasks[task.index()].last_meta(),
+            read_by_us: (self.partitions[task.index()].next_offset > 0).then_some(self.clock_us),
+        }));
         program.vet_past(&self.plan, &metas)?;
         let gaps = program.gaps_after(&former, &renames, &metas)?;
 

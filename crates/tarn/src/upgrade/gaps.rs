@@ -13,6 +13,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use tarn_plan::program::{Plan, Renames};
+use tarn_plan::task_meta::SourceMeta;
 use tarn_protocol::{TaskId, VertexId};
 
 /// Their place among the parts of a task's meta. No stage of a compiled job has this name.
@@ -115,19 +116,21 @@ impl Succession {
         self.state.contains_key(stage) && !self.discards(stage, former_version)
     }
 
-    /// `former` has been renamed, and `metas` are those of its [sources](Self::sources_in). One that is damaged is empty.
-    pub fn past(&self, former: &Plan, renames: &Renames, metas: &[Bytes]) -> Result<Past, String> {
+    /// `former` has been renamed, and `metas` are those of its [sources](Self::sources_in).
+    pub fn past(&self, former: &Plan, renames: &Renames, metas: &[SourceMeta]) -> Result<Past, String> {
         let (mut past, topology) = (Past::default(), former.topology());
-        for (task, meta) in self.sources_in(former).into_iter().zip(metas).filter(|(_, meta)| !meta.is_empty()) {
+        for (task, meta) in self.sources_in(former).into_iter().zip(metas).filter(|(_, it)| !it.stages.is_empty()) {
             let source = &former.vertices[topology.locate(task).0.0].stages[0];
             let read = || {
-                let Meta { parts, .. } = postcard::from_bytes(meta)?;
+                let Meta { parts, .. } = postcard::from_bytes(&meta.stages)?;
                 Ok((Gaps::of(parts.get(META_PART))?, parts.get(source).map(|it| extent_in(it)).transpose()?))
             };
             let (gaps, extent) = blame(source, read).map_err(|failure| failure.to_string())?;
             past.gaps.absorb(gaps.renamed(renames), |stage| self.keeps_gaps(stage, former.version));
-            let (Extent { highest_us, lowest_us }, whole) =
-                (extent.unwrap_or_default(), past.extents.entry(source.clone()).or_default());
+            // Its records have had no times, and so only the clock says how late those can be.
+            let by_clock = Extent { highest_us: meta.read_by_us.unwrap_or(0), lowest_us: None };
+            let Extent { highest_us, lowest_us } = extent.flatten().unwrap_or(by_clock);
+            let whole = past.extents.entry(source.clone()).or_default();
             whole.highest_us = whole.highest_us.max(highest_us);
             whole.lowest_us = whole.lowest_us.into_iter().chain(lowest_us).min();
         }

@@ -265,7 +265,7 @@ impl Graph {
     }
 
     /// The readings that the stage could have, each once and as it would have them.
-    fn respell(&self, stage: &str, readings: Vec<Reading>) -> Result<Vec<Reading>, String> {
+    pub(crate) fn respell(&self, stage: &str, readings: Vec<Reading>) -> Result<Vec<Reading>, String> {
         let Some(respell) = &self.vertices[self.vertex_with(stage).0].respell else { return Ok(readings) };
         let (mut fitting, mut refusal) = (Vec::<Reading>::new(), String::new());
         for reading in readings {
