@@ -49,7 +49,7 @@ operators without brackets, and guards. They ran by `tarn backfill` against Duck
 | `9999-12-31`, the usual end of a version, was no `TIMESTAMP` | Valid data refused | Mended |
 | Changing a threshold in `WHERE` after an interval join was refused, since the condition had been moved before the join | Broken promise | Mended |
 | A new rule in front of one with the same names is refused, since names are claimed in order | Sound job refused | Open |
-| Two keys that differ only in brackets get one name from the planner | Sound job refused | Open |
+| Two keys that differ only in brackets get one name from the planner | Sound job refused | [Mended](bugs/keys-that-differ-in-brackets.md) |
 
 A generator draws each part by itself, so it never says one thing twice. That is where the worst bug was. The operators for as-of and left joins gave no wrong row in any trial.
 

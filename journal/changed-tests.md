@@ -897,3 +897,13 @@ The test of a source that takes its keys from a sibling sent its messages withou
 
 `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` met [an open bug](bugs/clients-403-a-takeover-forgot-the-read-mark.md) when a handover came just before its kill. That one symptom is now an expected failure, if a handover came in the 1.5 s before the kill. Its timing and its other assertions are the same.
 So it is less strict in that case. A second reader objected to a first form, which excused any handover of that turn, and would rather have the bug mended or shown by a test of its own. The exception should go when the bug does.
+
+## SQL rules that fill
+
+| test | change | why |
+| --- | --- | --- |
+| The oracle of upgrades | Three jobs in ten take partial values, and are checked as before. In the rest a new frame must be exact or null, and a new window exact. It draws a longer frame, and rules whose stages are alike | Partial values are no longer the default |
+| `test_a_row_that_has_waited_meets_the_new_condition_too`, `test_new_columns_and_rules_keep_all_other_state` and `test_a_changed_column_is_refused_until_…` | Their jobs take partial values. The last also asks for nulls without that | They read the values of a frame that has started empty |
+| `test_integers_stay_exact_…` | The sum and the least with a `Decimal` among the values are exact | They were floats, which is user-519 |
+| The expected failure of the column that is used too soon | It is in `test_sql_filling.py`, with a join of a minute | It now also shows that the upgrade passes once the rows have left |
+| The expected failures of console-501 to 504 | They are one test in `test_sql_state.py`, which asks for the exact text | Stricter |

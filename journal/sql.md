@@ -60,7 +60,7 @@ And the conditions on a left join's left side were nested last outermost, so `n 
 Hand-made files and upgrades found more. In a file whose lines end in carriage returns, the first comment hid every later rule. 9999-12-31 was no time. A `WHERE` on one side of a join was moved before it to spare state, and so could not be changed.
 
 Two more came of reading. Arrow orders -0 and NaN by their bits, so no `DOUBLE` is ever either. And DataFusion evaluates both sides of `AND` for a whole batch, so `n <> 0 AND 6 // n > 1` would have failed every batch, and then run a row at a time.
-Where the right side can fail, it is now a `CASE`.
+Where the right side can fail, it is now evaluated [only on the rows that need it](bugs/services-502-a-plan-that-doubles-with-each-view.md).
 
 After those fixes, 16,000 fresh seeds gave 21,351 queries, of which 15,710 had rows, and all their 607,566 rows agreed. Joins by the bounds of windows came later, and have had about 2,500 seeds.
 At 68d7fb0e, with the new scanner of JSON, the 15,400 seeds from 6,000,000 on gave 20,587 queries. Of those, 15,177 had rows, and all their 573,376 rows agreed.

@@ -4,14 +4,14 @@ Thirteen bugs in SQL and two in the engine had one root. An upgrade compared wha
 
 ## The oracle
 
-`python/tests/sql_oracle/versions.py` draws a job with a union, a large column, several sorts, both kinds of join, a window and rules that share a table. It has twenty edits. `upgrades.py` makes two of them while rows wait, with a step's timers limited to three, and adds whatever a refusal advises.
+`python/tests/sql_oracle/versions.py` draws a job with a union, a large column, several sorts, both kinds of join, a window and rules that share a table. It has twenty-one edits, and some of its rules have stages that are alike. `upgrades.py` makes two of them while rows wait, with a step's timers limited to three, and adds whatever a refusal advises.
 
 ```sh
 cd python/tests && ../../scripts/python run python -m sql_oracle --upgrades --seeds 2500
 ```
 
 DuckDB runs each version. A row near an upgrade comes once if both versions give it, and never if neither does. Each value is one version's, and only a new column may be null. Only what a refusal has named is excused, and eight of the edits may not be refused at all.
-Which rows a new frame has counted depends on the steps. So such a frame is only held between the row's own value and the whole frame's, and all conditions ask for a value to be above something.
+Which rows a new frame has counted depends on the steps. So in a job that takes partial values, such a frame is only held between the row's own value and the whole frame's, and all conditions ask for a value to be above something. In any other job it must be exact or null, and null only until it is full.
 
 | planner | seeds | jobs that failed |
 | --- | --- | --- |
@@ -58,7 +58,7 @@ In SQL a join's versions go with its table. That is not declared as a discard of
 
 ## What is left
 
-- **A new frame gives partial sums with no mark.** Null until it is full would silence a rule for its whole range, though the partial sum may be over its threshold already. A refusal would meet every new rule. Either needs a setting, and the mark needs each stage to know the latest time that was read before it began.
-- **A column can be added in one upgrade and used in the next,** while rows from before both still wait. A plan knows only the one before it.
-- **No discard says how many records it drops.** The check sees plans, and no state.
-- **A plan from f3504233 has no fields of windows and no conditions,** so sql-503, sql-510 and sql-525 are seen only from the second upgrade on.
+New frames that gave partial sums, and a column that was used too soon, have [a page of their own](filling-rules.md).
+
+- **No discard says how many records it drops.** The check sees plans and the sources' metas. No stage counts its waiting records, so only a scan of all its rows could tell, and the rows of a stage that is gone are never read.
+- **A plan from f3504233 has no conditions, and of a window's fields only the aggregates that had names.** A new aggregate with a name is now checked. One with none looks just as it would in the same statements, which must not be refused. So for those, sql-503, sql-510 and sql-525 are seen only from the second upgrade on.

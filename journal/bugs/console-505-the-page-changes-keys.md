@@ -1,6 +1,6 @@
 # console-505: the console's page changes keys and dictionaries
 
-**Open.** Found by a test of the console in a browser, at f3504233.
+Found by a test of the console in a browser, at f3504233.
 
 **Showed.** The key `a  b` was shown with one space, `{"10":1,"2":2}` in another order, and only one of the keys `-7` and `"-7"`. The same test saw seven lesser faults:
 
@@ -12,8 +12,12 @@
 - Pressing Kill by keyboard drops the focus.
 - `tarn-bench demo -- --http ADDRESS` is refused for a repeated flag.
 
-**Cause.** The style `.key` collapses spaces. The rest looks like the work of `JSON.parse`, but that has not been checked.
+**Cause.** The style `.key` collapsed spaces. A JavaScript object sorts names that look like numbers, and keeps one of two that are alike.
 
-**The likely fix.** Set `white-space: pre-wrap`, and show the server's own text of a value.
+**Fix.** Keys keep their spaces, and each name in an answer gets a number before it is parsed. The first, second, fourth and fifth of the lesser faults are mended too.
 
-**Test.** None yet. It belongs in `bench/tests/watching/console.rs`.
+**Test.** `a_state_is_shown_as_the_job_has_it` in `bench/tests/watching/troubles.rs`, in Chromium. Of the lesser faults it covers the lag and the other job.
+
+## What is left
+
+The advice for a busy key, the focus after Kill, and the flag of `tarn-bench demo`.

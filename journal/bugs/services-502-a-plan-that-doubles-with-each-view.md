@@ -1,6 +1,6 @@
 # services-502: twenty-four views that each add a check to a flag use up all memory before the job starts
 
-**This bug is open.** **Found by** a check of what Tarn assumes of other systems, at f3504233.
+**Found by** a check of what Tarn assumes of other systems, at f3504233.
 
 **Promise.** docs/sql.md: views, `AND` and `OR` are supported, and what is not is "refused with its line and column before anything starts".
 
@@ -12,8 +12,8 @@
 
 **Cause.** DataFusion's expressions are trees, which share no part. `logical` puts a right side that may fail into its `CASE` twice (tarn-sql/src/expression/mod.rs:302). `size` counts it once, so the limit at line 70 never applies.
 
-**The likely fix.** Evaluate the right side once, on the rows that the left has not decided. Count the size of what is built, and not of what was written.
+**Fix.** `expression/guarded.rs` evaluates the right side once, on the rows that the left has not decided.
 
-**Elsewhere.** `substring` with a start that is no constant copies its text three times (functions.rs:272). Nine nested calls took 5 s.
+**Left.** `substring` with a start that is no constant still copies its text three times. Nine nested calls took 5 s.
 
-**Test.** In `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.
+**Test.** `test_views_that_each_add_a_check_to_a_flag_are_planned_in_little_memory` in `python/tests/test_sql_values.py`.

@@ -1,11 +1,11 @@
 # services-508: `tarn tail --key 256` also prints key 65536
 
-**Open.** Found by a test of the commands on Kafka, at f3504233.
+Found by a test of the commands on Kafka, at f3504233.
 
 **Showed.** Both customers' messages were printed, with their keys in base64.
 
 **Cause.** A number is sought in both orders of bytes at once.
 
-**The likely fix.** Seek it in Kafka's order, and in Tarn's own only if a flag or the job's plan says so.
+**Fix.** It is sought in Kafka's order, and with `--little-endian` in the other. A key of four or eight letters still has the bytes of some number, which no reader of a topic can tell apart.
 
-**Test.** `test_tail_prints_only_the_key_that_is_asked_for` in `test_known_issues_values.py`.
+**Test.** `test_a_number_is_sought_in_one_order_of_bytes` in `python/tests/test_tail.py`.

@@ -53,7 +53,7 @@ def test_integers_stay_exact_missing_values_are_left_out_and_others_are_dead_let
     run.send("payments", *(Payment("a", it) for it in [None, "nan", 2**63 + 1, 2**63 + 1, True, "text", "decimal"]))
     answers = [list(it.values()) for it in run.take("out")]
     assert answers[1] == [2, 0, None, 0]
-    assert answers[4:] == [[5, 2**64 + 3, 1, 2], [6, float(2**64), 0.5, 3]]
+    assert answers[4:] == [[5, 2**64 + 3, 1, 2], [6, f"{2**64 + 3}.5", "0.5", 3]]
     assert ["must be real number, not str" in it["reason"] for it in run.take("failed")] == [True]
 
 

@@ -7,7 +7,6 @@ import json
 import os
 import signal
 import struct
-import subprocess
 import threading
 import time
 import urllib.request

@@ -1,12 +1,13 @@
 """Open bugs of values and of formats; see docs/known-issues.md."""
 
 import json
+import sys
 from pathlib import Path
 from typing import Any
 
 import tarn
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, text_format
-from known_issues import expect, known_issue, launch
+from known_issues import expect, known_issue, launch, running
 from test_formats import read, registry
 
 NOTES = """
@@ -51,3 +52,24 @@ def test_a_nested_type_between_a_map_and_another_is_read() -> None:
         records, reasons = read(tarn.Protobuf(item, schemas), message)
     names_both = ["Order.Item" in it and "Order.Note" in it for it in reasons]
     expect((records, names_both), ([repr(item(cents=5))], []), symptom=([], [True]))
+
+
+class Meddler:
+    def __eq__(self, other: object) -> bool:
+        sys._getframe(1).f_locals["it"]["cents"] = 0
+        return True
+
+    __hash__ = object.__hash__
+
+
+MEDDLER = Meddler()
+
+
+@known_issue("lent-record")
+def test_a_filter_does_not_change_its_record_through_an_operator() -> None:
+    job = tarn.Job("meddling")
+    job.source("in", dict).filter(lambda it: it["cents"] == MEDDLER).sink("out")
+    with running(job) as run:
+        run.send("in", {"cents": 5})
+        run.step_until("out", 1)
+        expect(run.take("out"), [{"cents": 5}], symptom=[{"cents": 0}])

@@ -11,6 +11,7 @@ from sql_oracle.cases import Rehearsal
 TABLE = "CREATE TABLE t (card TEXT, shop TEXT, cents INT, at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '15' SECOND);"
 SPENT = "sum(cents) OVER (PARTITION BY card ORDER BY at RANGE INTERVAL '1' HOUR PRECEDING) AS spent"
 SEEN = "count(*) OVER (PARTITION BY shop ORDER BY at ROWS 9 PRECEDING) AS seen"
+PARTIAL = "SET while_filling = 'partial';"
 MINUTES = "FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(at), INTERVAL '1' MINUTE)) GROUP BY card, window_start"
 HOPS = MINUTES.replace("TUMBLE", "HOP").replace("INTERVAL", "INTERVAL '20' SECOND, INTERVAL")
 
@@ -47,7 +48,7 @@ def change(rehearsal: Rehearsal, *versions: str) -> Any:
 def test_new_columns_and_rules_keep_all_other_state(rehearsal: Rehearsal) -> None:
     peak = SPENT.replace("sum", "count").replace("spent", "n")
     wider = TABLE.replace("card TEXT", "tip INT, card TEXT").replace("cents INT", "cents BIGINT")
-    rule = "CREATE TABLE p (n BIGINT); INSERT INTO p SELECT tip FROM t;"
+    rule = PARTIAL + "CREATE TABLE p (n BIGINT); INSERT INTO p SELECT tip FROM t;"
     written = change(rehearsal, job(SPENT), job("cents * 2 AS doubled", "tip", SEEN, peak, SPENT, table=wider + rule))
     later = [(2, None if number < 5 else 5, number - 2, number - 2, number) for number in range(3, 9)]
     assert written == {"o": [(1,), (2,), *later], "p": [(5,)] * 4}
@@ -90,8 +91,9 @@ def test_a_changed_column_is_refused_until_it_is_discarded_and_no_row_is_lost(
 ) -> None:
     [discard] = re.findall(r"DISCARD STATE .*?;", change(rehearsal, job(SPENT), changed))
     assert discard == "DISCARD STATE 'o.spent' IN VERSION 1;"
-    written = change(rehearsal, job(SPENT), changed + discard, changed + discard)
+    written = change(rehearsal, job(SPENT), *[PARTIAL + changed + discard] * 2)
     assert written == {"o": [(it,) for it in [1, 2, *range(1, 11)]]}
+    assert change(rehearsal, job(SPENT), changed + discard) == {"o": [(1,), (2,), *[(None,)] * 6]}
 
 
 @pytest.mark.parametrize(

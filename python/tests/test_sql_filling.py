@@ -73,7 +73,9 @@ def test_a_frame_that_was_added_as_partial_is_null_once_that_is_taken_back(rehea
 
 
 def test_a_partition_that_was_read_far_ahead_counts(rehearsal: Rehearsal) -> None:
-    first, second = ({"sql": TABLES + it, "parallelism": 4} for it in ["", f"INSERT INTO o SELECT id, count(*) {RANGE} FROM t"])
+    first, second = (
+        {"sql": TABLES + it, "parallelism": 4} for it in ["", f"INSERT INTO o SELECT id, count(*) {RANGE} FROM t"]
+    )
     early, later = ([["t", key, json.dumps(row(it))] for it in ids] for key, ids in [("a", [9]), ("b", [10, 13])])
     reply = rehearsal.run([{"start": first}, {"send": early}, {"restart": second}, {"send": later}, "end"])
     assert [json.loads(it)["n"] for it in reply["outputs"]["o"]] == [None, 2]
@@ -120,10 +122,26 @@ def test_a_column_decides_nothing_while_rows_from_before_it_still_wait(rehearsal
     new = ", count(*) OVER (ORDER BY at ROWS 0 PRECEDING) AS new"
     first, added, used = job("", "old").replace(", v.new", ", NULL"), job(new, "old"), job(new, "new")
     refusal = written(rehearsal, (first, range(4)), (added, range(4, 5)), (used, range(5, 9)))
-    assert "may still wait in o.join-u. They lack v.new, which would be null in them and so decide a condition" in refusal
+    assert (
+        "may still wait in o.join-u. They lack v.new, which would be null in them and so decide a condition" in refusal
+    )
     for third in added, job(new, "coalesce(new, old)"):
         assert list(written(rehearsal, (first, range(4)), (added, range(4, 5)), (third, range(5, 9)))) == [*range(6)]
     assert list(written(rehearsal, (first, range(4)), (added, range(4, 12)), (used, range(12, 16)))) == [*range(13)]
+
+
+def test_a_rule_that_has_left_out_the_waiting_rows_can_be_tuned_at_once(rehearsal: Rehearsal) -> None:
+    rule = "CREATE TABLE p (n BIGINT); INSERT INTO p SELECT {} FROM w WHERE {};".format
+    view = """CREATE VIEW w AS SELECT count(*) AS n {} FROM t GROUP BY date_trunc('minute', at);
+        INSERT INTO o SELECT 0, n FROM w;""".format
+    first, more = view(""), view(", max(id) AS most")
+    for added, tuned in (
+        (rule("n", "most > 1"), rule("n", "most > 2")),
+        (rule("most", "true"), rule("most * 2", "true")),
+    ):
+        assert written(rehearsal, (first, range(2)), (more + added, range(2, 3)), (more + tuned, range(3, 4))) == {
+            0: 40
+        }
 
 
 def start(folder: Path, sql: str, *flags: str, parallelism: int = 1) -> Launcher:

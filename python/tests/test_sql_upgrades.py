@@ -149,7 +149,9 @@ def thrice(rehearsal: Rehearsal, *versions: str) -> Any:
 
 @pytest.mark.parametrize("kind", ALIKE)
 @pytest.mark.parametrize("joint", ["; INSERT INTO o ", " UNION ALL "])
-def test_rules_whose_stages_are_alike_keep_their_own_state_in_any_order(rehearsal: Rehearsal, kind: str, joint: str) -> None:
+def test_rules_whose_stages_are_alike_keep_their_own_state_in_any_order(
+    rehearsal: Rehearsal, kind: str, joint: str
+) -> None:
     old, new = ALIKE[kind].format(1), ALIKE[kind].format(2)
     first, after, before = (f"INSERT INTO o {joint.join(it)};" for it in [[old], [old, new], [new, old]])
     expected = thrice(rehearsal, first, after, after)

@@ -138,11 +138,22 @@ def test_views_that_each_add_a_check_to_a_flag_are_planned_in_little_memory(tmp_
     subprocess.run(command, capture_output=True, check=True)
 
 
-@pytest.mark.parametrize("keys", [("(n + 1) * 2", "n + 1 * 2"), ("n - (n - 1)", "n - n - 1"), ("(n > 0 OR n = 0) AND n = 0", "n > 0 OR n = 0 AND n = 0")])
-def test_keys_that_differ_only_in_their_brackets_can_be_grouped_by_together(rehearsal: Rehearsal, keys: tuple[str, str]) -> None:
+@pytest.mark.parametrize(
+    "keys",
+    [
+        ("(n + 1) * 2", "n + 1 * 2"),
+        ("n - (n - 1)", "n - n - 1"),
+        ("(n > 0 OR n = 0) AND n = 0", "n > 0 OR n = 0 AND n = 0"),
+    ],
+)
+def test_keys_that_differ_only_in_their_brackets_can_be_grouped_by_together(
+    rehearsal: Rehearsal, keys: tuple[str, str]
+) -> None:
     query = "SELECT ({0})::INT, ({1})::INT FROM t GROUP BY date_trunc('hour', \"at\"), {0}, {1}".format(*keys)
-    rows = outputs(rehearsal, f"{EVENTS} CREATE TABLE o (a INT, b INT); INSERT INTO o {query}", [{"n": 5, "at": "2024-01-01"}])
-    expected = duckdb.sql(f"WITH t AS (SELECT 5 AS n, TIMESTAMP '2024-01-01' AS \"at\") {query}").fetchall()
+    rows = outputs(
+        rehearsal, f"{EVENTS} CREATE TABLE o (a INT, b INT); INSERT INTO o {query}", [{"n": 5, "at": "2024-01-01"}]
+    )
+    expected = duckdb.execute(f"WITH t AS (SELECT 5 AS n, TIMESTAMP '2024-01-01' AS \"at\") {query}").fetchall()
     assert [(it["a"], it["b"]) for it in rows["o"]] == expected
 
 
@@ -152,7 +163,7 @@ def test_keys_that_differ_only_in_their_brackets_can_be_grouped_by_together(rehe
         "SELECT a, b FROM v",
         "SELECT max(a), max(b) FROM v GROUP BY date_trunc('hour', at)",
         "SELECT a, b FROM v GROUP BY date_trunc('hour', at), b, a",
-        "SELECT max(a) OVER w + INTERVAL '0' DAY, max(b) OVER w + INTERVAL '0' DAY FROM v WINDOW w AS (ORDER BY at ROWS 1 PRECEDING)",
+        "SELECT max(a) OVER w, max(b) OVER w FROM v WINDOW w AS (ORDER BY at ROWS 1 PRECEDING)",
         "SELECT max(a), max(b) FROM (SELECT * FROM v UNION ALL SELECT * FROM v) GROUP BY date_trunc('hour', at)",
     ],
 )
@@ -164,7 +175,10 @@ def test_a_cast_to_milliseconds_is_not_taken_for_the_exact_one(rehearsal: Rehear
 
 
 def test_the_meanings_of_operators_and_literals_are_those_that_released_jobs_have_stored(tmp_path: Path) -> None:
-    tests = "n = 1 AND n <> 2 OR n < 3 AND n <= 4 OR n > 5.5 AND n >= -6 OR s IS DISTINCT FROM 'a' OR true IS NOT DISTINCT FROM NULL"
+    tests = "n = 1 AND n <> 2 OR n < 3 AND n <= 4 OR n > 5.5 AND n >= -6"
+    tests += " OR s IS DISTINCT FROM 'a' OR true IS NOT DISTINCT FROM NULL"
     total = f"sum((n + 1 - 2) * 3 % 4) FILTER (WHERE {tests}) OVER (ORDER BY at ROWS 1 PRECEDING)"
     (tmp_path / "job.sql").write_text(f"{EVENTS} CREATE TABLE o (n BIGINT); INSERT INTO o SELECT {total} FROM t")
-    assert "o.sum-416297 " in subprocess.check_output([PROGRAMS / "tarn-sql", tmp_path / "job.sql", "stages"], text=True)
+    assert "o.sum-416297 " in subprocess.check_output(
+        [PROGRAMS / "tarn-sql", tmp_path / "job.sql", "stages"], text=True
+    )

@@ -118,6 +118,30 @@ fn old_figures_never_look_live() -> Result<()> {
 }
 
 #[test]
+fn a_state_is_shown_as_the_job_has_it() -> Result<()> {
+    let job = Launcher::start("--workers=2 --silence=2s", &["totals"], &[])?;
+    let browser = Browser::start()?;
+    browser.prepare(include_str!("amend.js"))?;
+    browser.open(&job.url)?;
+    browser.await_text("#condition", "protected")?;
+    // As Python's dictionary with the keys -7 and "-7" is written.
+    let state = r#"{"value":{"10":1,"2":[2,"\":"],"-7":3,"-7":4}}"#;
+    let answer =
+        json!(format!(r#"{{"stage":"add","key":"a  b","state":{state},"cut":1,"worker":"w","role":"standby"}}"#));
+    browser.evaluate(&format!(
+        "void (window.fetch = ((real) => (url, how) => String(url).endsWith('state') ? new Response({answer}) : real(url, how))(fetch))"
+    ))?;
+    browser.type_in("#query input", "a  b\n")?;
+    browser.await_text("#answer pre", state)?;
+    ensure!(browser.evaluate("document.querySelector('#answer code').innerText")? == "\"a  b\"");
+
+    browser.evaluate("void (window.amend = (status) => Object.assign(status, { job: 'another', lag_ms: 125000 }))")?;
+    browser.await_text("#figures", "2 min 5 s")?;
+    ensure!(browser.text("#answer")?.is_empty(), "another job's state stays on the page");
+    ensure_sound(&browser)
+}
+
+#[test]
 fn what_is_not_known_is_not_drawn_as_zero_and_old_news_goes() -> Result<()> {
     let job = Launcher::start("--workers=2 --silence=2s", &["totals"], &[])?;
     let browser = Browser::start()?;

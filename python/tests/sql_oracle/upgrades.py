@@ -1,7 +1,8 @@
 """One seed's upgrades: a job is edited twice while rows wait in all its stages, and DuckDB runs each of its versions.
 
 A row that is near an upgrade may follow either version. It comes once if both give it, and never if neither does. Each of its
-values is one version's, though a new column may be null, and so may a frame that is filling. Only what a refusal has named is excused.
+values is one version's, though a new column may be null, and so may a frame that is filling.
+Only what a refusal has named is excused.
 """
 
 import copy
@@ -164,7 +165,10 @@ def faults(phases: list[Phase], answers: list[list[Rows]], outputs: dict[str, li
                     ((least or {}).get(name, 0), whole[name]) for _, least, whole in bounds if whole and name in whole
                 ]
                 if value is None:
-                    is_right = name not in old_names or any(it and it.get(name, 0) is None for it, *_ in bounds)
+                    is_right = name not in old_names or any(
+                        phases[it].job.withholds(name) and (surest or {}).get(name) is None
+                        for it, (surest, *_) in zip(near, bounds, strict=True)
+                    )
                 else:
                     is_right = any((is_partial or low <= value) and value <= high for low, high in spans)
                 if not is_right:

@@ -145,9 +145,18 @@ class Version:
         self.serial += 1
         return f"{word}{self.serial}"
 
+    def withholds(self, name: str) -> bool:
+        """Whether a frame that gives a column of this name may be null."""
+        overs = [it.over for it in self.rules] if name == "total" else [self.overs.get(name)]
+        return not self.takes_partial and any(it and it.started_s is not None for it in overs)
+
     def alone(self) -> list[Rule]:
         """The rules that have tables of their own. The first rule is never edited."""
-        return [it for it in self.rules[1:] if it.table == it.label and sum(it.table == other.table for other in self.rules) == 1]
+        return [
+            it
+            for it in self.rules[1:]
+            if it.table == it.label and sum(it.table == other.table for other in self.rules) == 1
+        ]
 
     def readers(self) -> list[Rule]:
         """Those of them that can name the columns with `OVER`."""

@@ -5,10 +5,10 @@
 use super::numbers;
 use crate::convert::WELL_FORMED;
 use crate::misfit::Misfit;
-use crate::types::{Type, numbered, put_length, put_sized};
+use crate::types::{Type, VARIANT, numbered, put_length, put_sized};
 use arrow_array::cast::AsArray;
 use arrow_array::types::Decimal128Type;
-use arrow_array::{Array, ArrayRef, StructArray};
+use arrow_array::{Array, ArrayRef, StructArray, new_null_array};
 use arrow_buffer::OffsetBuffer;
 use arrow_schema::DataType;
 use std::sync::Arc;
@@ -143,7 +143,11 @@ fn of_struct(fields: &[(String, Type)], array: &StructArray) -> Reader {
         ((*name).to_owned(), refusing(format!("the state has no place for it; its fields are {}", wanted.join(", "))))
     });
     let own = fields.iter().map(|(name, field)| {
-        let missing = || refusing(format!("the file lacks it, and has only [{}] there", found.join(", ")));
+        // A file need have only the variants that it uses, since an enum may gain more.
+        let missing = || match wanted[0] == VARIANT && name != VARIANT {
+            true => reader(field, name, &new_null_array(&DataType::Null, array.len())),
+            false => refusing(format!("the file lacks it, and has only [{}] there", found.join(", "))),
+        };
         (name.clone(), array.column_by_name(name).map_or_else(missing, |column| reader(field, name, column)))
     });
     let parts = Vec::from_iter(surplus.chain(own));

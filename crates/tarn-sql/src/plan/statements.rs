@@ -143,7 +143,7 @@ impl Compiler {
             let output = table.postgres_table.as_ref().unwrap_or(&table.stream);
             let names = table.columns.iter().map(|it| it.slot.name.to_ascii_lowercase());
             let columns = Vec::from_iter(names.zip(slots.iter().zip(values)));
-            let routes = node.paths().into_iter().map(|path| Route::new(path, &columns, marks.clone()));
+            let routes = node.paths().into_iter().map(|path| Route::new(path, &columns, marks.clone(), &kept));
             outputs.entry(format!("{INSERT_INTO}{output}")).or_default().extend(routes);
         }
         succession::declare(&builder.job, &kept, outputs, self.discards);

@@ -70,7 +70,7 @@ pub enum Harm {
 }
 
 /// The slots that may be harmed in one row.
-pub struct Harmed(pub BTreeMap<Arc<str>, Harm>);
+pub struct Harmed(BTreeMap<Arc<str>, Harm>);
 
 impl Logic {
     pub fn of(test: &Typed) -> Logic {
@@ -113,6 +113,19 @@ impl Logic {
 }
 
 impl Harmed {
+    pub fn lacking(fields: &[&str]) -> Harmed {
+        Harmed(fields.iter().map(|id| (Arc::from(*id), Harm::Null)).collect())
+    }
+
+    /// Whether the row meets `condition` only by way of something that is harmed.
+    pub fn decides(&self, condition: &Logic) -> bool {
+        match condition {
+            Logic::Test(..) => self.of_condition(condition) > Harm::None,
+            Logic::All(parts) => parts.iter().any(|it| self.decides(it)),
+            Logic::Any(parts) => parts.iter().all(|it| self.decides(it)),
+        }
+    }
+
     pub fn of_slot(&self, id: &str) -> Harm {
         self.0.get(id).copied().unwrap_or(Harm::None)
     }

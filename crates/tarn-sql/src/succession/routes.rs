@@ -7,6 +7,7 @@ use super::effects::{Clause, Harm, Harmed, Hop, Logic, Path};
 use super::traits::Mark;
 use crate::expression::Typed;
 use crate::meaning::Meaning;
+use crate::plan::stream::Kept;
 use crate::rows::Slot;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,8 @@ pub struct Route {
     slots: Vec<(String, Arc<str>)>,
     /// Those of the query's columns, before they get the output's types.
     pub marks: Vec<Mark>,
+    /// Of all the output's columns together.
+    pub meaning: Meaning,
     pub rule: Rule,
 }
 
@@ -27,9 +30,9 @@ pub struct Rule {
     conditions: BTreeSet<Clause>,
     /// Those that are not always null, each with its meaning if it is a constant.
     columns: BTreeMap<String, String>,
-    /// Of each column, with its name.
+    /// What a waiting row that lacks a field already comes to; see [`outcome`].
     #[serde(default)]
-    pub meanings: Vec<String>,
+    outcomes: BTreeSet<String>,
 }
 
 /// Which upgrade has added some fields.
@@ -55,16 +58,44 @@ pub struct Matching<'a> {
     twins: Vec<Option<usize>>,
 }
 
+/// Says that a row which lacks `field` has no value in `column`, or with no column that it is not written.
+fn outcome(field: &str, column: Option<&str>) -> String {
+    Meaning::of(field, column.map(|it| Meaning::of(it, []))).short()
+}
+
 impl Route {
-    pub fn new(path: Path, columns: &[(String, (&Slot, &Typed))], marks: Vec<Mark>) -> Route {
+    pub fn new(path: Path, columns: &[(String, (&Slot, &Typed))], marks: Vec<Mark>, kept: &[Kept]) -> Route {
         let written = columns.iter().filter_map(|(name, (_, value))| match value.expr.as_literal() {
             Some(constant) => (!constant.is_null()).then(|| (name.clone(), value.meaning.short())),
             None => Some((name.clone(), String::new())),
         });
         let conditions = path.hops.iter().flat_map(|hop| &hop.effect.conditions).map(|it| it.clause()).collect();
         let slots = columns.iter().map(|(name, (slot, _))| (name.clone(), slot.id.clone())).collect();
-        let meanings = columns.iter().map(|(name, (_, value))| Meaning::of(name, [value.meaning]).short()).collect();
-        Route { path, slots, marks, rule: Rule { conditions, columns: written.collect(), meanings } }
+        let meaning = Meaning::of("", columns.iter().map(|(_, (_, value))| value.meaning));
+        let rule = Rule { conditions, columns: written.collect(), outcomes: BTreeSet::new() };
+        let mut route = Route { path, slots, marks, meaning, rule };
+        let stages = route.stages();
+        let holders = kept.iter().filter(|it| it.holds_rows && stages.contains(&&*it.stage));
+        let outcomes = holders.flat_map(|it| it.names.keys().flat_map(|field| route.outcomes(&it.stage, field)));
+        route.rule.outcomes = outcomes.collect();
+        route
+    }
+
+    fn hops_after(&self, holder: &str) -> impl Iterator<Item = &Hop> {
+        self.path.hops.iter().skip_while(move |hop| hop.holder.as_deref() != Some(holder)).skip(1)
+    }
+
+    /// For a row that waits in `holder` and lacks `field`.
+    fn outcomes(&self, holder: &str, field: &str) -> Vec<String> {
+        let mut harmed = Harmed::lacking(&[field]);
+        for hop in self.hops_after(holder) {
+            if hop.effect.conditions.iter().any(|it| harmed.decides(it)) {
+                return vec![outcome(field, None)];
+            }
+            harmed.pass(hop);
+        }
+        let columns = self.slots.iter().filter(|(_, id)| harmed.of_slot(id) > Harm::None);
+        columns.map(|(name, _)| outcome(field, Some(name))).collect()
     }
 
     pub fn hops(&self) -> &[Hop] {
@@ -92,12 +123,15 @@ impl Route {
     pub fn find_harm(&self, holder: &str, fields: &[&str], since: Since, formers: &[&Outline<'_>]) -> Option<String> {
         // What the former version did to such a row has been allowed.
         let allowed = || formers.iter().filter(|_| since == Since::Earlier);
-        let allowed_rules = || allowed().filter_map(|it| it.rule);
-        let hops = self.path.hops.iter().skip_while(|hop| hop.holder.as_deref() != Some(holder));
-        let mut harmed = Harmed(fields.iter().map(|id| (Arc::from(*id), Harm::Null)).collect());
+        let is_allowed = |field: &str, column: Option<&str>| {
+            allowed().filter_map(|it| it.rule).any(|rule| rule.outcomes.contains(&outcome(field, column)))
+        };
+        let fields = Vec::from_iter(fields.iter().copied().filter(|field| !is_allowed(field, None)));
+        let mut harmed = Harmed::lacking(&fields);
         let bearable = if formers.is_empty() { Harm::Partial } else { Harm::None };
-        for hop in hops.skip(1) {
-            let is_new = |it: &&Logic| allowed_rules().all(|rule| !rule.conditions.contains(&it.clause()));
+        for hop in self.hops_after(holder) {
+            let is_new =
+                |it: &&Logic| allowed().filter_map(|it| it.rule).all(|rule| !rule.conditions.contains(&it.clause()));
             for condition in hop.effect.conditions.iter().filter(is_new) {
                 let as_before =
                     |it: &&Outline<'_>| harmed.passes_as_before(condition, it.rule.map(|it| &it.conditions));
@@ -116,12 +150,9 @@ impl Route {
         let is_old = |name: &String| {
             formers.iter().any(|it| it.rule.map_or(since == Since::Replacing, |it| it.columns.contains_key(name)))
         };
-        let mut changed = self
-            .slots
-            .iter()
-            .zip(&self.rule.meanings)
-            .filter(|(_, own)| allowed_rules().all(|it| !it.meanings.contains(own)));
-        let ((name, _), _) = changed.find(|((name, id), _)| harmed.of_slot(id) > Harm::None && is_old(name))?;
+        let mut columns =
+            self.slots.iter().filter(|(name, _)| !fields.iter().any(|field| is_allowed(field, Some(name))));
+        let (name, _) = columns.find(|(name, id)| harmed.of_slot(id) > Harm::None && is_old(name))?;
         Some(format!("column {name}"))
     }
 }

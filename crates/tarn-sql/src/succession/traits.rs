@@ -44,7 +44,7 @@ pub fn find(kept: &[Kept], outputs: &BTreeMap<String, Vec<Route>>) -> BTreeMap<S
     let kept = BTreeMap::from_iter(kept.iter().map(|it| (&it.stage, it)));
     let mut all = BTreeMap::<String, Traits>::new();
     for (output, route) in outputs.iter().flat_map(|(output, routes)| routes.iter().map(move |it| (output, it))) {
-        let mut onward = Traits::from([(Kind::Column, [hash_of(route.rule.meanings.iter().chain([output]))].into())]);
+        let mut onward = Traits::from([(Kind::Column, [Meaning::of(output, [route.meaning]).short()].into())]);
         for Mark(kind, meaning) in &route.marks {
             onward.entry(*kind).or_default().insert(meaning.short());
         }
