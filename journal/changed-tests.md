@@ -910,3 +910,13 @@ So it is less strict in that case. A second reader objected to a first form, whi
 | The model of `tarn-state` | Half of its marks have a reserve, which is opened if that state comes to lead | Stricter |
 | The expected failures of wide-501, tools-603, 605, 608, 609 and 611, and state-502, 701 and 702 | They must pass, and have lost the other outcomes that they allowed. Those of `tarn recover` and imports have moved to `test_recoveries.py` and `test_going_back_on_kafka.py` | Stricter |
 | The expected failure of tools-604 | It no longer passes for a stall that is only named, and asks that it is named | Stricter |
+
+## SQL rules that fill
+
+| test | change | why |
+| --- | --- | --- |
+| The oracle of upgrades | Three jobs in ten take partial values, and are checked as before. In the rest a new frame must be exact or null, and a new window exact. It draws a longer frame, and rules whose stages are alike | Partial values are no longer the default |
+| `test_a_row_that_has_waited_meets_the_new_condition_too`, `test_new_columns_and_rules_keep_all_other_state` and `test_a_changed_column_is_refused_until_…` | Their jobs take partial values. The last also asks for nulls without that | They read the values of a frame that has started empty |
+| `test_integers_stay_exact_…` | The sum and the least with a `Decimal` among the values are exact | They were floats, which is user-519 |
+| The expected failure of the column that is used too soon | It is in `test_sql_filling.py`, with a join of a minute | It now also shows that the upgrade passes once the rows have left |
+| The expected failures of console-501 to 504 | They are one test in `test_sql_state.py`, which asks for the exact text | Stricter |

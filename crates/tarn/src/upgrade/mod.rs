@@ -2,6 +2,7 @@
 
 mod crossings;
 pub(crate) mod defaults;
+pub(crate) mod gaps;
 mod lookups;
 pub(crate) mod migration;
 pub(crate) mod outliving;
