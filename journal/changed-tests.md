@@ -897,3 +897,12 @@ The test of a source that takes its keys from a sibling sent its messages withou
 
 `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` met [an open bug](bugs/clients-403-a-takeover-forgot-the-read-mark.md) when a handover came just before its kill. That one symptom is now an expected failure, if a handover came in the 1.5 s before the kill. Its timing and its other assertions are the same.
 So it is less strict in that case. A second reader objected to a first form, which excused any handover of that turn, and would rather have the bug mended or shown by a test of its own. The exception should go when the bug does.
+
+## Truncations, rejects and listed columns
+
+| test | change | why |
+| --- | --- | --- |
+| The Debezium oracle | It also repeats batches with a snapshot's rows, renames tables and sends the source back. A stop must name a message that has the manual's reason for it, and a tenth of the histories may stop, where a fifth could. A job that does not say which tables its topic has may stop at a truncation | Stricter, but for the last, which is [the new rule](routed-topics.md) |
+| `test_saved_debezium.py` | Its job says `tables="one"`. The fixture and the assertions are the same | Its topic is called `in` and its table `customers`, so the truncation of format 28's rows now asks |
+| The expected failures of tables-703, 704 and 709 | They ask for a stop that names the option, and for the right table with it | They had asked for opposite results from messages that look alike |
+| `a_reject_is_whole_or_else_marked_…` and `test_a_large_reject_is_cut_and_marked` | Replaced by a test in `format/rejected.rs` with the same messages and four limits, and by `test_rejects.py` on Kafka | They pinned the cut at 1,000,000 bytes, in a `TestRun` whose streams take any size |

@@ -14,6 +14,9 @@ Each reader had its own rules for names and for values.
 Names go by `format/row/names.rs`: the same name, or else the same but for case, or else any spelling. SQL asks there only if a column is unfilled and a field is left over.
 Python asks before it decodes if the type has a default anywhere, and otherwise only once decoding has failed.
 
+A Rust type is read through a wrapper of serde's deserializer, which sees each struct's fields. It reads a message as it is written until some name is another spelling of a field's. A later name may be nearer, so it then starts again, and lists each object's names first.
+The wrapper was there for wide integers, and now reads every message. Its cost was not measured.
+
 For values, SQL's live reader falls back on the backfill's conversion of one cell. The backfill passes any JSON that it cannot convert to the live reader, as it is written.
 
 ## A wrong guess
@@ -23,6 +26,6 @@ So a line's nested values keep their text beside their cells, as `Cell::Written`
 
 ## What is left
 
-- A live Rust job reads JSON by serde alone, which ignores other spellings, and takes a message that fills no field. It needs a deserializer that wraps serde's.
-- The value of a Python `Changelog` may still fill no field, since an export's row with a key and only other columns is ordinary. An envelope there is a record of defaults, if every field has one.
+- Under `flatten` or in a tagged enum, serde does not say which fields a Rust type has. Both readers then take only exact names, and a message that fills none.
+- The value of a `Changelog` may still fill no field, since an export's row with a key and only other columns is ordinary. An envelope there is a record of defaults, if every field has one.
 - In Python and Rust, a backfill converts values that the live job rejects, such as `"5"` for an integer. The live job then says so.

@@ -17,9 +17,11 @@ So a fix is possible, at the price of breaking the flag's ordinary use. It was n
 
 ## short-reject
 
-A reject of over 1,000,000 bytes, or a dead letter that its topic would refuse, is cut short. Where the topic cannot take the whole message, the only other choices are to stop the job, which any producer could then do, or to split the message, which no reader expects.
+A reject or a dead letter that its topic would refuse is cut short. Where the topic cannot take the whole message, the only other choices are to stop the job, which any producer could then do, or to split the message, which no reader expects.
 A cut reject names its partition and offset, so the message is lost only once the input's retention passes.
-Where the topic *would* take more, the cut is needless, and a fix is possible: `Rejected::to_write` has a fixed limit, and should be given the sink's own, as dead letters are. That was not built.
+Where the topic *would* take more, the cut was needless, and that is mended: the sink now writes a reject whole, and halves it only while its stream's own limit refuses it. A store that will not say its limit gets at most 1,000,000 bytes, as before.
+The cost is that Python's `Rejected` now has the whole message, as Rust's had, so a job that writes it in another way must mind its size. `format/rejected.rs` and `python/tests/test_rejects.py` have the tests.
+A dead letter still has at most 256 KiB of its record, and 16 KiB of a message that a source could not decode. `source_with_rejects` is the way to keep those whole.
 
 ## damage-unseen
 

@@ -6,7 +6,7 @@
 
 **Cause.** serde_json makes a float of such a number for a type that takes anything.
 
-**Fix.** `format/wide_integers.rs` looks at every 19th byte for such an integer. If there is one, it watches the decoding, and refuses the message if the number goes to such a type. An `i128`, an `f64`, a `RawValue` and an ignored field take it as before. A lookup's answer is read the same way.
+**Fix.** `format/json.rs` looks at every 19th byte for such an integer. If there is one, it watches the decoding, and refuses the message if the number goes to such a type. An `i128`, an `f64`, a `RawValue` and an ignored field take it as before. A lookup's answer is read the same way.
 
 **Turned down.** serde_json's `arbitrary_precision`, which changes how every `Value` is stored.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing read which table a truncation names.
 
-**Fix.** Each row and each truncation has a hash of its table's name. Rows of an export or of format 28 have none, and go at any truncation, as before.
+**Fix.** Each row and each truncation has a hash of its table's name. A row with another name, or none, [stops the job](../routed-topics.md) unless that has said whether its topic has several tables.
 
 **Test.** The oracle, `crates/tarn/tests/jobs/debezium_oracle.rs`.
 
-**Cost.** Nine bytes for each row. A table that is renamed while it is routed to one topic keeps the rows that it had under its old name at a truncation.
+**Cost.** Nine bytes for each row.

@@ -26,5 +26,6 @@ An id that is neither listed nor rejected stops the job. As a dead letter or a r
 In Rust the bare `Protobuf` is no format, and the compiler's note names the three. A check in the plan would have needed every wrapping format to pass it on.
 
 **A limit.** If two nested types follow a map field, the indexes of the first are ambiguous, since clients differ on whether the map counts. A source with a registry then refuses such a message, and names both types.
+No rule can read them all. One client's `Item` and another's `Note` have the same id and the same indexes, and an empty one of either has the same bytes. To take the message if it cannot be decoded as the other type would pass some messages of a topic and refuse others, by their values.
 
 **Tests.** `a_schema_may_have_a_byte_order_mark_or_an_editions_reserved_names`, `without_a_registry_each_schema_id_is_read_set_aside_or_stops_the_job_as_the_source_says`, and Python's `test_without_a_registry_a_protobuf_source_must_say_which_ids_are_its_own`.

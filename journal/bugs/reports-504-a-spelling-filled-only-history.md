@@ -6,6 +6,6 @@ Found by a test of faults that users of other systems have reported, at f3504233
 
 **Cause.** Each reader had its own rule for names.
 
-**Fix.** All three ask `format/row/names.rs`. A live Rust job does not yet. See [one reader](../one-reader.md).
+**Fix.** All three ask `format/row/names.rs`. A live Rust job does so through `format/json.rs`, which wraps serde's deserializer. See [one reader](../one-reader.md).
 
-**Test.** `test_one_reader.py`.
+**Test.** `test_one_reader.py`, and for Rust 5,000 random messages in `format/json.rs`.

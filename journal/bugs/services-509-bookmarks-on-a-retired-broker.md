@@ -1,6 +1,6 @@
 # services-509: a job never makes its first start if its output still lists a broker that has been unregistered
 
-**This bug is open.** **Found by** a check of what Tarn assumes of other systems, at f3504233.
+**Found by** a check of what Tarn assumes of other systems, at f3504233.
 
 **Promise.** docs/guarantees.md: "Output resumes by itself". Tarn falls back when Kafka refuses a placement. Any producer can write this topic with `acks=all`.
 
@@ -12,8 +12,10 @@
 
 **Cause.** The bookmarks copy the output's replicas, live or not (tarn-connectors/src/kafka/beside.rs:23). Kafka answers `INVALID_REPLICA_ASSIGNMENT`, which `is_against_policy` does not know (client/topics.rs:221), so there is no fallback.
 
-**The likely fix.** Copy a placement only if all its brokers are live, and fall back on that code too.
+**Fix.** That code counts as a refusal of the placement, so Kafka places the bookmarks itself.
 
-**Elsewhere,** by reading. A dead broker that is still registered, or one that a reassignment is emptying, gets bookmarks as well.
+**Left,** by reading. A dead broker that is still registered, or one that a reassignment is emptying, gets bookmarks as well.
 
-**Test.** There is none yet.
+**Test.** `bookmarks_are_created_though_…` in `crates/tarn-connectors/tests/kafka/topics.rs`.
+
+**Cost.** Such a job's bookmarks are not beside its output.

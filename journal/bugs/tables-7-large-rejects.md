@@ -10,7 +10,7 @@ until the topic's limit was raised.
 
 **Test.** `round_trips::a_reject_is_whole_or_else_marked_and_small_enough_for_kafka`.
 
-**Cost.** A reject of over 1,000,000 bytes is cut even where the output would have taken it.
+**Cost.** A reject of over 1,000,000 bytes was cut even where the output would have taken it. That has [since been mended](../open-losses.md#short-reject), with other tests.
 
 **Checked.** An independent review ran the first case again, which passed.
 Python's rejects were run too, and now have `test_a_large_reject_is_cut_and_marked`.

@@ -1,7 +1,5 @@
 # tables-701: a batch that is written twice takes a row back for good
 
-This bug is open.
-
 **Found by** a test with the real connector, PostgreSQL and Kafka.
 
 **Showed.** The broker hung for 7 s, and Kafka Connect sent a batch again, since its producer is not idempotent by default. The batch had an incremental snapshot's rows, then an update of one and a deletion of another.
@@ -10,6 +8,6 @@ By reading the code, any copier that repeats messages as they were does the same
 
 **Cause.** A snapshot's row is always applied, and leaves the key's place as it is (`Table::take_in` in `format/debezium/table.rs`). The changes that are repeated after it are then dropped by that place. So the repeat is applied, but not what would put it right. The oracle never repeats a snapshot's row.
 
-**Fix.** After a snapshot's row, a change in the same partition is applied whatever its place. If it is a repeat, the later ones are repeated too. The oracle still repeats no snapshot's row.
+**Fix.** After a snapshot's row, a change in the same partition is applied whatever its place. If it is a repeat, the later ones are repeated too. The oracle now has such batches.
 
-**Test.** `test_a_batch_that_is_written_twice_…` in `python/tests/test_known_issues_tables_7.py`.
+**Test.** `test_a_batch_that_is_written_twice_…` in `python/tests/test_debezium_tables.py`.

@@ -1,7 +1,5 @@
 # tables-702: a filtered publication gives Debezium's placeholder as a value
 
-This bug is open.
-
 **Found by** a test with the real connector, PostgreSQL and Kafka.
 
 **Showed.** The publication had `WHERE (active)`, and the table had a replica identity `USING INDEX` on its key and that column. An update set `active` for a row with 12,800 bytes of notes.
@@ -11,4 +9,4 @@ The job's row had the notes `__debezium_unavailable_value`, with no warning. f35
 
 **Fix.** Placeholders are looked for in every insert, as in f3504233. A real text like the placeholder then stops the job, which is the lesser harm.
 
-**Test.** `test_an_update_that_brings_a_row_into_a_publication_…` in `python/tests/test_known_issues_tables_7.py`.
+**Test.** `test_an_update_that_brings_a_row_into_a_publication_…` in `python/tests/test_debezium_tables.py`.

@@ -123,6 +123,7 @@ class Debezium:
         columns: str | None,
         export_time: str,
         skipped: list[tuple[int, int]],
+        tables: str | None,
     ) -> None: ...
 
 class Job:

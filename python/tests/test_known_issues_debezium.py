@@ -1,8 +1,13 @@
 """Open bugs of Debezium's format; see docs/known-issues.md."""
 
+import json
 from pathlib import Path
 
-from known_issues import expect, known_issue
+import known_issues
+import pandas as pd
+import tarn
+import test_debezium_tables as by_hand
+from known_issues import expect, known_issue, running
 from support import wait_for
 from test_debezium_erasure import IN_PYTHON, change, launch
 
@@ -23,3 +28,22 @@ def test_a_job_outlasts_an_erased_rows_update_that_leaves_out_a_large_column(tmp
             return "running" if len(job.values("names", 1)) > 1 else None
 
         expect(wait_for(outcome), "running", symptom="failed")
+
+
+@known_issue("tables-705")
+def test_a_truncation_reaches_imported_rows(tmp_path: Path) -> None:
+    pd.DataFrame({"key": [1, 2], "name": ["ann", "bob"]}).to_parquet(tmp_path / "rows.parquet")
+    with known_issues.launch(tmp_path, by_hand.CODE, by_hand.ONE_PARTITION, "--import=join=rows.parquet") as job:
+        by_hand.follow(job, by_hand.change("u", 2, 1, "bob"), by_hand.change("t", 0, 2))
+        assert by_hand.name_of(job, 2) is None
+        expect(by_hand.name_of(job, 1), None, symptom="ann")
+
+
+@known_issue("a rename among several tables")
+def test_a_truncation_reaches_the_rows_of_a_renamed_table_that_shares_its_topic() -> None:
+    job = tarn.Job("customers")
+    job.source("in", tarn.Debezium(int, by_hand.Named, columns="", tables="several")).sink("out")
+    with running(job) as run:
+        for it in by_hand.change("c", 1, 1, "ann", table="clients"), by_hand.change("t", 0, 2):
+            run.send_message("in", json.dumps(it["value"]).encode(), key=it.get("key"))
+        expect(run.take("out")[-1], [1, None], symptom=[1, {"name": "ann"}])

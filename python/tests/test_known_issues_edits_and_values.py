@@ -87,7 +87,6 @@ job.serve("pay", Payment, deadline=20).key_by("card_id").process(answer).reply("
 """
 
 
-@known_issue("upgrades-706")
 def test_a_cards_requests_are_stored_in_one_order_however_they_spell_its_field(tmp_path: Path) -> None:
     with launch(tmp_path, SERVED) as job:
         job.await_protection()
@@ -95,7 +94,7 @@ def test_a_cards_requests_are_stored_in_one_order_however_they_spell_its_field(t
             body = json.dumps({"id": id, field: "a"}).encode()
             urllib.request.urlopen(job.variables["TARN_URL"] + "/serve/pay", body, PATIENCE_S).close()
         keys = sorted(json.loads(it)["key"] for it in job.lines("pay-requests", 2))
-    expect(keys, ["a", "a"], ["all", "all"], symptom=["a", "all"])
+    assert keys == ["a", "a"]
 
 
 MEANS = """

@@ -7,8 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-import tarn
-from known_issues import expect, known_issue, launch, running, settled, stop
+from known_issues import expect, known_issue, launch, settled, stop
 
 COUNTS = """
 class Total(tarn.State):
@@ -34,18 +33,6 @@ def test_erasing_a_card_from_all_stages_spares_a_terminal_with_its_number_or_ask
         subprocess.run(["tarn", "erase", "--key=4000", "--all-stages", "--state-only"], env=job.variables)
         job.send("terminals", 4000)
         expect(job.values("of-terminals", 2), [1, 2], symptom=[1, 1])
-
-
-@known_issue("short-reject")
-def test_a_large_reject_is_written_whole_where_its_stream_would_take_that() -> None:
-    job = tarn.Job("rejects")
-    numbers, rejects = job.source_with_rejects("in", int)
-    numbers.sink("out")
-    rejects.sink("rejects", tarn.WithMetadata(tarn.Raw()))
-    with running(job) as run:
-        run.send("in", b"y" * 2_000_000)
-        [reject] = run.take_messages("rejects")
-        expect(len(reject.value or b""), 2_000_000, symptom=256 << 10)
 
 
 @pytest.mark.parametrize(

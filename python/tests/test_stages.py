@@ -321,14 +321,6 @@ def test_keys_headers_tombstones_and_rejects(tarn_run: Start) -> None:
     assert run.take("reasons", tarn.Text()) == ["ValidationError: Expected `int`, got `str`"]
 
 
-def test_a_large_reject_is_cut_and_marked(tarn_run: Start) -> None:
-    run = tarn_run(messages)
-    run.send("in", b"x" * 900_000, b"y" * 2_000_000)
-    whole, cut = run.take_messages("rejects")
-    assert (whole.value, whole.header("tarn-truncated")) == (b"x" * 900_000, None)
-    assert cut.header("tarn-truncated") and cut.value and (b"y" * 1_000_000).startswith(cut.value)
-
-
 def inverses(numbers: list[int]) -> Iterator[tuple[float, int]]:
     return zip(np.array([12 / number for number in numbers]), [len(numbers)] * len(numbers), strict=True)
 

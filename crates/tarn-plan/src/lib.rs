@@ -18,5 +18,6 @@ pub mod query;
 pub mod release;
 pub mod savepoint;
 pub mod shape;
+pub mod spelling;
 #[doc(hidden)]
 pub mod task_meta;

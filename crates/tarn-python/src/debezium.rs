@@ -26,6 +26,7 @@ impl Debezium {
         columns: Option<&str>,
         export_time: &str,
         skipped: Vec<(u32, u64)>,
+        tables: Option<&str>,
     ) -> PyResult<Debezium> {
         let format = match (registry, columns) {
             (Some(registry), _) => format::Debezium::avro(&registry.0),
@@ -33,6 +34,7 @@ impl Debezium {
             (None, None) => format::Debezium::json(),
         };
         let format = skipped.into_iter().fold(format, |it, (partition, offset)| it.skip(partition, offset));
+        let format = format.tables(tables).map_err(invalid)?;
         Ok(Debezium { format: format.export_time(export_time), keys: keys.clone(), values: values.clone() })
     }
 }

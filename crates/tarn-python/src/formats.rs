@@ -210,6 +210,13 @@ struct Outgoing {
     headers: Vec<(String, Option<PyBackedBytes>)>,
 }
 
+/// Where a `Rejected` was read.
+#[derive(FromPyObject)]
+struct Place {
+    partition: u32,
+    offset: u64,
+}
+
 impl Envelopes {
     fn incoming(&self, py: Python<'_>, envelope: Envelope<Object>, place: impl Fn() -> String) -> PyResult<Object> {
         let Envelope { key, value, headers, timestamp_ms, partition, offset } =
@@ -222,7 +229,12 @@ impl Envelopes {
         self.class.call1(py, (key, value, headers_of(headers), timestamp_ms, partition, offset))
     }
 
-    fn outgoing(&self, py: Python<'_>, record: &Object) -> Result<Envelope<Object>, Error> {
+    fn outgoing(&self, py: Python<'_>, record: &Object, draft: &mut Draft) -> Result<Envelope<Object>, Error> {
+        static REJECTED: PyOnceLock<Object> = PyOnceLock::new();
+        if record.bind(py).get_type().is(REJECTED.import(py, "tarn.records", "Rejected").or_reason(py)?) {
+            let Place { partition, offset } = record.extract(py).or_reason(py)?;
+            draft.note_reject(partition, offset);
+        }
         let Outgoing { key, value, headers } = record.extract(py).or_reason(py)?;
         let value = value.map(|value| if value.is(&self.null) { py.None() } else { value });
         let headers = headers.into_iter().map(|(name, value)| Header { name, value: value.map(|it| it.to_vec()) });
@@ -331,7 +343,7 @@ impl Encode<Object> for Format {
                     let mut payload = Payload::default();
                     append(encode, &mut payload.0).and_then(|()| writer.encode(&payload, draft))
                 }
-                Kind::WithMetadata(format, envelopes) => format.encode(&envelopes.outgoing(py, record)?, draft),
+                Kind::WithMetadata(format, envelopes) => format.encode(&envelopes.outgoing(py, record, draft)?, draft),
                 _ => Err("its format is only for sources".into()),
             }
         })
@@ -342,7 +354,7 @@ impl Encode<Object> for Format {
             Kind::AvroWriter(..) | Kind::ProtobufWriter(..) => {
                 json_of(record.bind(py)).map(|json| draft.value().extend(json)).or_reason(py)
             }
-            Kind::WithMetadata(format, envelopes) => format.encode_row(&envelopes.outgoing(py, record)?, draft),
+            Kind::WithMetadata(format, envelopes) => format.encode_row(&envelopes.outgoing(py, record, draft)?, draft),
             _ => self.encode(record, draft),
         })
     }
@@ -417,10 +429,10 @@ impl Encode<Record> for Writing {
 }
 
 pub fn record_of_reject(rejected: Rejected) -> Record {
-    let (message, reason) = (rejected.to_write().into_owned(), rejected.reason);
+    let (message, Rejected { reason, partition, offset, .. }) = (rejected.to_write().into_owned(), rejected);
     python(|py| {
         let value = (!message.is_tombstone).then_some(message.value);
-        let fields = (message.key, value, headers_of(message.headers), message.timestamp_ms, reason);
+        let fields = (message.key, value, headers_of(message.headers), message.timestamp_ms, reason, partition, offset);
         helper(py, "tarn.records", "Rejected").and_then(|class| Record::new(NO_TIME, class.call1(fields)?)).or_fail(py)
     })
 }

@@ -10,18 +10,20 @@ use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Request};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::server::conn::http1::{self, Connection};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::convert::Infallible;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::transport::Https;
 use tarn_connectors::transport::listener::{self, Callers};
 use tarn_connectors::transport::users::User;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub use crate::guard::MaySeeKeys;
 
@@ -41,7 +43,48 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Serves `routes` to those whom `security` lets in, until the future is dropped.
 pub fn serve(listener: TcpListener, routes: Router, security: &Security) -> impl Future<Output = Infallible> + use<> {
-    serve_callers(listener, routes, security, None, None)
+    serve_callers(listener, routes, security, None, None, Exit::default())
+}
+
+/// Lets a server end without cutting a call.
+#[derive(Clone, Default)]
+pub struct Exit(watch::Sender<Phase>);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Serving,
+    /// Each answer is its connection's last, so a caller that keeps one busy goes elsewhere before that is closed under it.
+    Leaving,
+    /// No further request is read.
+    Closing,
+}
+
+impl Exit {
+    /// Serves for `notice`, and then returns once every call that has been taken has its answer.
+    pub async fn leave(&self, notice: Duration) {
+        self.0.send_replace(Phase::Leaving);
+        tokio::time::sleep(notice).await;
+        self.0.send_replace(Phase::Closing);
+        // Each connection has a receiver.
+        self.0.closed().await;
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        *self.0.borrow() != Phase::Serving
+    }
+
+    /// `close` has the connection end after the answer that it owes.
+    async fn see_out<C: Future>(&self, connection: C, close: impl FnOnce(Pin<&mut C>)) {
+        let (mut connection, mut phase) = (pin!(connection), self.0.subscribe());
+        tokio::select! {
+            biased;
+            // Clients hang up all the time, and one that sent nonsense has been told so.
+            _ = connection.as_mut() => return,
+            _ = phase.wait_for(|it| *it == Phase::Closing) => close(connection.as_mut()),
+        }
+        connection.await;
+    }
 }
 
 /// The same, over TLS if there is `https`, and with the endpoints of any `gateway` beside the routes.
@@ -51,16 +94,18 @@ pub fn serve_callers(
     security: &Security,
     https: Option<Https>,
     gateway: Option<Arc<Gateway>>,
+    exit: Exit,
 ) -> impl Future<Output = Infallible> + use<> {
     let routes = TowerToHyperService::new(routes.layer(DefaultBodyLimit::disable()));
-    let site = Arc::new(Site { routes, security: security.clone(), gateway, room: Semaphore::new(ROOM_BYTES).into() });
+    let room = Semaphore::new(ROOM_BYTES).into();
+    let site = Arc::new(Site { routes, security: security.clone(), gateway, room, exit });
     listener::serve(listener, Callers::Clients, move |tcp, ticket| {
         if site.gateway.as_ref().is_some_and(|gateway| gateway.has_endpoints()) {
             ticket.expect_crowd();
         }
         let (site, https) = (site.clone(), https.clone());
         async move {
-            let stranger = stranger(&site.security, &tcp)?;
+            let (stranger, exit) = (stranger(&site.security, &tcp)?, site.exit.clone());
             let service = service_fn(move |mut request: Request<Incoming>| {
                 request.extensions_mut().insert(ticket.clone());
                 site.clone().answer(stranger, request.map(Body::new))
@@ -69,12 +114,17 @@ pub fn serve_callers(
             let _ = tcp.set_nodelay(true);
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES_MAX);
-            // Clients hang up all the time, and one that sent nonsense has been told so.
-            let _ = match https {
-                Some(https) => server.serve_connection(TokioIo::new(https.accept(tcp).await?), service).await,
+            match https {
+                Some(https) => {
+                    let connection = server.serve_connection(TokioIo::new(https.accept(tcp).await?), service);
+                    exit.see_out(connection, Connection::graceful_shutdown).await
+                }
                 // Not a `Socket`, which has no vectored writes. hyper would copy each chunk out of the readers' bounded room.
-                None => server.serve_connection(TokioIo::new(tcp), service).await,
-            };
+                None => {
+                    exit.see_out(server.serve_connection(TokioIo::new(tcp), service), Connection::graceful_shutdown)
+                        .await
+                }
+            }
             Ok(())
         }
     })
@@ -86,11 +136,16 @@ struct Site {
     security: Security,
     gateway: Option<Arc<Gateway>>,
     room: Arc<Semaphore>,
+    exit: Exit,
 }
 
 impl Site {
     async fn answer(self: Arc<Site>, stranger: Option<User>, request: Request) -> Result<Response, Infallible> {
-        Ok(guard(&self.security, stranger, request, |request| self.route(request)).await)
+        let mut response = guard(&self.security, stranger, request, |request| self.route(request)).await;
+        if self.exit.has_begun() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
     }
 
     /// Endpoints skip the router, which would add several allocations to each request (see `journal/serving.md`).

@@ -26,6 +26,10 @@ struct Mix {
     connector: &'static str,
     /// Kafka Connect goes back to an earlier change.
     repeats: bool,
+    /// A producer sends a batch again, with any snapshot's rows that are in it.
+    retries: bool,
+    /// Such a batch may begin with a tombstone, which has no place to show that it is a repeat.
+    parts_tombstones: bool,
     /// An insert is logged while it waits for another transaction's deletion of its key.
     races: bool,
     /// Messages have only `ts_ms`, so commits share their times.
@@ -41,11 +45,17 @@ struct Mix {
     log_starts_anew: bool,
     /// The topic has two tables' changes.
     routed: bool,
+    /// The topic's one table is renamed now and then.
+    renames: bool,
+    /// The job says whether the topic has one table or several.
+    says_tables: bool,
     large_columns: bool,
     partitions: u32,
     adds_partition: bool,
     /// The source is sent back to the start of its topic, to fill a new table.
     reads_again: bool,
+    /// The source is sent back to some time, and its table is kept.
+    sent_back: bool,
 }
 
 impl Mix {
@@ -54,9 +64,12 @@ impl Mix {
         let (partitions, odds) = (random.choice([1, 1, 2]).unwrap(), random.u8(2..6));
         let mut maybe = || random.u8(..odds) == 0;
         let (compaction, clock_goes_back, races) = (maybe(), maybe(), maybe() && *connector == "postgresql");
+        let (routed, reads_again) = (maybe(), maybe());
         Mix {
             connector,
             repeats: maybe() || maybe(),
+            retries: maybe(),
+            parts_tombstones: maybe(),
             races,
             coarse_times: maybe(),
             respelt_keys: maybe(),
@@ -68,24 +81,36 @@ impl Mix {
             // A new change that is earlier both by the clock and by the log cannot be told from a repeat.
             clock_goes_back: clock_goes_back && !races,
             log_starts_anew: maybe() && !clock_goes_back,
-            routed: maybe(),
+            routed,
+            renames: maybe() && !routed,
+            says_tables: maybe() || maybe() || maybe(),
             large_columns: maybe(),
             partitions,
             adds_partition: maybe(),
-            reads_again: maybe(),
+            reads_again,
+            sent_back: maybe() && !reads_again,
         }
     }
 
-    /// Whether each key's changes come in their order, and each repeat shows that it is one.
-    fn is_plain(self) -> bool {
-        let is_in_doubt = self.races || self.coarse_times || self.clock_goes_back || self.log_starts_anew;
-        let is_out_of_order = self.early_snapshots || self.adds_partition || self.truncations && self.partitions > 1;
-        let has_ties = self.connector != "postgresql";
-        !(self.repeats && (is_in_doubt || has_ties || self.compaction) || is_out_of_order || self.reads_again)
+    fn has_places_in_doubt(self) -> bool {
+        self.races || self.coarse_times || self.clock_goes_back || self.log_starts_anew
     }
 
-    fn table_of(self, key: u8) -> &'static str {
-        if self.routed && key < 2 { "old" } else { "new" }
+    /// Whether there may be a repeat that does not show that it is one.
+    fn has_hidden_repeats(self) -> bool {
+        let lacks_places = self.connector != "postgresql" || self.compaction || self.sent_back;
+        (self.repeats || self.retries) && (self.has_places_in_doubt() || lacks_places)
+            || self.retries && (self.snapshots || self.early_snapshots || self.parts_tombstones)
+    }
+
+    /// Whether each key's changes come once and in their order, but for repeats that show what they are.
+    fn is_plain(self) -> bool {
+        let is_out_of_order = self.early_snapshots || self.adds_partition || self.truncations && self.partitions > 1;
+        !(self.has_hidden_repeats() || is_out_of_order || self.reads_again || self.sent_back)
+    }
+
+    fn table_of(self, key: u8, renames: u8) -> &'static str {
+        if self.routed && key < 2 || renames % 2 == 1 { "old" } else { "new" }
     }
 }
 
@@ -94,6 +119,7 @@ struct Logged {
     key: Option<u8>,
     value: Value,
     table: Table,
+    renames: u8,
 }
 
 struct Database {
@@ -104,6 +130,7 @@ struct Database {
     log: Vec<Logged>,
     /// No repeat reaches back beyond this change, since the database was restored there.
     restored_at: usize,
+    renames: u8,
 }
 
 impl Database {
@@ -126,10 +153,11 @@ impl Database {
     }
 
     fn log(&mut self, op: &str, key: u8, lsn: u64, notes: Option<&str>) {
-        let table = self.mix.table_of(key);
+        let (mix, renames) = (self.mix, self.renames);
+        let table = mix.table_of(key, renames);
         let level = self.log.len() as u64;
         let after = match op {
-            "t" => (self.table.retain(|other, _| self.mix.table_of(*other) != table), Value::Null).1,
+            "t" => (self.table.retain(|other, _| mix.table_of(*other, renames) != table), Value::Null).1,
             "d" => (self.table.remove(&key), Value::Null).1,
             _ => {
                 let whole = notes.map_or_else(|| self.table[&key].notes.clone(), str::to_owned);
@@ -140,7 +168,7 @@ impl Database {
             }
         };
         let value = json!({"op": op, "after": after, "source": self.source(table, lsn)});
-        self.log.push(Logged { key: (op != "t").then_some(key), value, table: self.table.clone() });
+        self.log.push(Logged { key: (op != "t").then_some(key), value, table: self.table.clone(), renames });
     }
 
     fn next_lsn(&mut self) -> u64 {
@@ -150,12 +178,14 @@ impl Database {
 
     fn run(mix: Mix, random: &mut Rng) -> Database {
         let (table, log) = Default::default();
-        let mut it = Database { mix, lsn: 1000, time_us: 1_700_000_000_000_000, table, log, restored_at: 0 };
+        let mut it =
+            Database { mix, lsn: 1000, time_us: 1_700_000_000_000_000, table, log, restored_at: 0, renames: 0 };
         for _ in 0..random.u8(5..30) {
             it.time_us += random.u64(1..900);
             if mix.clock_goes_back && random.u8(..6) == 0 {
                 it.time_us -= random.u64(..5000);
             }
+            it.renames += u8::from(mix.renames && random.u8(..8) == 0);
             if mix.log_starts_anew && it.restored_at == 0 && random.u8(..10) == 0 {
                 (it.lsn, it.time_us, it.restored_at) = (random.u64(990..=1000), it.time_us + 5000, it.log.len());
             }
@@ -206,6 +236,13 @@ fn connect(database: &Database, random: &mut Rng) -> Topic {
         let value = if is_tombstone { Vec::new() } else { value.to_string().into() };
         let message = RawMessage { key, value, is_tombstone, timestamp_ms: Some(now_ms), headers: Vec::new() };
         queue.push_back((queue.len() as u64, message));
+        if mix.retries && random.u8(..15) == 0 {
+            let batch = queue.len().saturating_sub(random.usize(1..10))..queue.len();
+            let is_parted = |index: &usize| queue[*index].1.is_tombstone && !mix.parts_tombstones;
+            for index in Vec::from_iter(batch.skip_while(is_parted)) {
+                queue.push_back((queue.len() as u64, queue[index].1.clone()));
+            }
+        }
     };
     let (mut next, mut furthest, mut saved) = (0, 0, 0);
     while let Some(Logged { key, value, .. }) = log.get(next) {
@@ -220,7 +257,7 @@ fn connect(database: &Database, random: &mut Rng) -> Topic {
             let shown = if mix.early_snapshots { random.usize(next..=log.len()) } else { next };
             let time_us = database.time_us + 1_000_000;
             for (key, row) in &log[shown - 1].table {
-                let (connector, table) = (mix.connector, mix.table_of(*key));
+                let (connector, table) = (mix.connector, mix.table_of(*key, log[shown - 1].renames));
                 let source =
                     json!({"connector": connector, "table": table, "ts_us": time_us, "snapshot": "incremental"});
                 write(Some(*key), json!({"op": "r", "after": row, "source": source}), random);
@@ -246,31 +283,79 @@ fn compact(unread: &mut VecDeque<(u64, RawMessage)>, random: &mut Rng) -> Option
     gap_end
 }
 
-fn job() -> Job {
-    let job = Job::new("test");
-    job.debezium_source::<u8, Row>("table", "in", Debezium::json_without_schemas("").unwrap()).sink("out", Json);
+fn job(mix: Mix) -> Job {
+    let (job, format) = (Job::new("test"), Debezium::json_without_schemas("").unwrap());
+    let format = match (mix.says_tables, mix.routed) {
+        (false, _) => format,
+        (true, false) => format.one_table(),
+        (true, true) => format.several_tables(),
+    };
+    job.debezium_source::<u8, Row>("table", "in", format).sink("out", Json);
     job
+}
+
+/// How far the job has read.
+#[derive(Default)]
+struct Progress {
+    /// For each partition, the offset after the last message of a step that has ended.
+    ends: [u64; 3],
+    gap_ends: [Option<u64>; 3],
 }
 
 /// Gives what the job has made of the topic.
 fn read(
     run: &mut TestRun,
     mut topic: Topic,
-    mix: Mix,
+    (mix, progress): (Mix, &mut Progress),
     random: &mut Rng,
 ) -> Result<Vec<(u8, Option<Row>)>, tarn::Error> {
-    let mut gap_ends = [None; 3];
+    *progress = Progress::default();
     while let Some(partition) = random.choice(Vec::from_iter((0..3).filter(|it| !topic[*it].is_empty()))) {
-        let unread = &mut topic[partition];
+        let (unread, gap_end, mut end) = (&mut topic[partition], &mut progress.gap_ends[partition], 0);
         if mix.compaction && random.u8(..4) == 0 {
-            gap_ends[partition] = gap_ends[partition].max(compact(unread, random));
+            *gap_end = (*gap_end).max(compact(unread, random));
         }
         for (offset, message) in unread.drain(..random.usize(1..=unread.len().min(20))) {
-            run.send_at("in", &message, (partition as u32, offset), gap_ends[partition]);
+            run.send_at("in", &message, (partition as u32, offset), *gap_end);
+            end = offset + 1;
         }
         run.step()?;
+        progress.ends[partition] = end;
     }
     run.take("out").iter().map(|message| Ok(serde_json::from_slice(&message.value)?)).collect()
+}
+
+/// Whether the message that `error` names has what the manual gives as the reason for such a stop.
+fn is_justified(error: &str, topic: &Topic, mix: Mix, progress: &Progress) -> Option<bool> {
+    let number_after = |words| error.split_once(words)?.1.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok();
+    let (partition, offset): (usize, usize) = (number_after("of partition ")?, number_after("at offset ")?);
+    let value_of = |message: &RawMessage| serde_json::from_slice::<Value>(&message.value).unwrap_or_default();
+    let message = &topic[partition][offset].1;
+    let value = value_of(message);
+    let all = || (0..3).flat_map(|at| topic[at].iter().map(move |(offset, it)| (at, *offset, it, value_of(it))));
+    let is_of_own_table = |other: &Value| !mix.routed || other["source"]["table"] == value["source"]["table"];
+    let has_moved = all().any(|(at, _, other, _)| at != partition && other.key == message.key);
+    let mut truncations = all().filter(|(.., other)| other["op"] == "t");
+    Some(if error.contains("REPLICA IDENTITY FULL") {
+        let leaves_out = |value: &Value| value["after"]["notes"] == UNCHANGED;
+        match error.contains("has moved to another partition") {
+            true => has_moved && all().any(|(_, _, other, value)| other.key == message.key && leaves_out(&value)),
+            false => {
+                let mut earlier = topic[partition].iter().take(offset).map(|(_, it)| value_of(it));
+                let is_repeat = earlier.any(|it| it["source"] == value["source"] && it["after"] == value["after"]);
+                let is_after_gap = progress.gap_ends[partition].is_some();
+                let is_hidden = is_repeat && mix.has_hidden_repeats() || mix.sent_back && mix.has_places_in_doubt();
+                leaves_out(&value) && (has_moved || is_after_gap || is_hidden)
+            }
+        }
+    } else if error.contains("has yet to arrive") {
+        let is_unread = |at, offset| at != partition && offset >= progress.ends[at];
+        value["op"] == "d" && truncations.any(|(at, offset, _, other)| is_unread(at, offset) && is_of_own_table(&other))
+    } else {
+        let has_other_name =
+            all().any(|(.., other)| !other.is_null() && other["source"]["table"] != value["source"]["table"]);
+        error.contains("one_table()") && !mix.says_tables && has_other_name && truncations.next().is_some()
+    })
 }
 
 /// Gives whether the job has stopped, or else what is wrong.
@@ -278,19 +363,28 @@ fn check(seed: u64) -> Result<bool, String> {
     let random = &mut Rng::with_seed(seed);
     let mix = Mix::draw(random);
     let database = Database::run(mix, random);
-    let topic = connect(&database, random);
+    let (topic, mut progress) = (connect(&database, random), Progress::default());
     let mut follow = || {
         let mut run =
-            if seed.is_multiple_of(50) { TestRun::with_faults(job(), 3, seed) } else { TestRun::new(job(), 3) }?;
-        let changes = read(&mut run, topic.clone(), mix, random)?;
-        if mix.reads_again { read(&mut run.restart_as(job(), 3)?, topic.clone(), mix, random) } else { Ok(changes) }
+            if seed.is_multiple_of(50) { TestRun::with_faults(job(mix), 3, seed) } else { TestRun::new(job(mix), 3) }?;
+        let mut changes = read(&mut run, topic.clone(), (mix, &mut progress), random)?;
+        if mix.reads_again || mix.sent_back {
+            let mut rest = topic.clone();
+            if mix.sent_back {
+                let start_ms = random.choice(Vec::from_iter(topic.iter().flatten())).unwrap().1.timestamp_ms;
+                for queue in &mut rest {
+                    queue.drain(..queue.iter().take_while(|(_, it)| it.timestamp_ms < start_ms).count());
+                }
+            } else {
+                changes.clear();
+            }
+            changes.extend(read(&mut run.restart_as(job(mix), 3)?, rest, (mix, &mut progress), random)?);
+        }
+        Ok::<_, tarn::Error>(changes)
     };
-    let may_lack_last_row = mix.large_columns && (mix.compaction || !mix.is_plain());
-    let may_await_truncation = mix.truncations && (mix.partitions > 1 || mix.adds_partition);
-    let changes = match follow() {
+    let changes = match follow().map_err(|error| error.to_string()) {
         Ok(changes) => changes,
-        Err(error) if may_lack_last_row && error.to_string().contains("REPLICA IDENTITY FULL") => return Ok(true),
-        Err(error) if may_await_truncation && error.to_string().contains("has yet to arrive") => return Ok(true),
+        Err(error) if is_justified(&error, &topic, mix, &progress) == Some(true) => return Ok(true),
         Err(error) => return Err(format!("{mix:?}: {error}")),
     };
     for key in 0..KEYS {
@@ -324,6 +418,6 @@ fn a_table_ends_equal_to_its_database_or_the_job_stops_and_says_why() {
         Vec::from_iter(outcomes.iter().filter_map(|(seed, it)| Some(format!("seed {seed}: {}", it.as_ref().err()?))));
     let stops = outcomes.iter().filter(|(_, it)| *it == Ok(true)).count();
     println!("of {count} histories, {} went wrong and {stops} stopped the job", wrong.len());
-    assert!(wrong.is_empty(), "{}", wrong[..wrong.len().min(5)].join("\n\n"));
-    assert!(stops * 5 < count as usize, "too few histories have come to their end");
+    assert!(wrong.is_empty(), "{}", wrong[..wrong.len().min(10)].join("\n\n"));
+    assert!(stops * 10 < count as usize, "too few histories have come to their end");
 }

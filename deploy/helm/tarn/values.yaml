@@ -91,5 +91,5 @@ gateways:
   resources:
     requests: { cpu: 500m, memory: 256Mi }
     limits: { memory: 1Gi }
-  # A gateway that is told to leave serves for two seconds and its longest deadline, which may be a minute.
+  # A gateway that is told to leave takes calls for two seconds and then awaits their deadlines, of up to a minute.
   terminationGracePeriodSeconds: 70

@@ -14,11 +14,11 @@ class Ask(tarn.Record):
 
 
 job = tarn.Job("customers")
-table = job.source("in", tarn.Debezium(int, Customer, columns=""), name="now")
+table = job.source("in", tarn.Debezium(int, Customer, columns="", tables="one"), name="now")
 table.sink("changes")
 asks = job.source("asks", Ask, name="ask").key_by("id")
 asks.join_table(table, lambda ask, row: [ask.id, row], name="join").sink("out")
-versions = job.source("in", tarn.Debezium(int, Customer, columns=""), name="then", time="time_us")
+versions = job.source("in", tarn.Debezium(int, Customer, columns="", tables="one"), name="then", time="time_us")
 versions.map(lambda it: [it.key, it.value, it.time_us]).sink("versions")
 
 if __name__ == "__main__":

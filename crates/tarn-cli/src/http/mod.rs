@@ -97,7 +97,7 @@ async fn serve(listener: TcpListener, api: Api, security: Security) -> Infallibl
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
         })
         .with_state(Arc::new(api));
-    tarn_runtime::http::serve_callers(listener, router, &security, None, Some(gateway)).await
+    tarn_runtime::http::serve_callers(listener, router, &security, None, Some(gateway), Default::default()).await
 }
 
 async fn status(

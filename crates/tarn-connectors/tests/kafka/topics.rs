@@ -5,7 +5,7 @@ use crate::conformance::streams::{claim_new, commit, ledger_key, role};
 use crate::losses::write;
 use crate::servers::{Servers, assert_fatal, script, settled};
 use bytes::Bytes;
-use tarn_connectors::{Ledger, Output};
+use tarn_connectors::{Ledger, MainSink, Output};
 
 #[tokio::test]
 async fn outputs_are_created_as_safe_as_the_ledger_and_unsafe_topics_are_named() {
@@ -119,4 +119,17 @@ async fn a_new_version_creates_an_output_whose_topic_has_been_deleted() {
     settled(async || kafka.claim(false).await).await.unwrap();
     write(&kafka, 0..1, true).await;
     assert_eq!(job.outsider.consume(job.output(0), "%s"), ["0"]);
+}
+
+#[tokio::test]
+async fn bookmarks_are_created_though_the_output_lists_a_broker_that_has_been_unregistered() {
+    let settings = ["--set", "default.replication.factor=2", "--set", "min.insync.replicas=1"];
+    let servers = Servers::start_six("kafka", &[&["--heap", "256m"], &settings[..]].concat());
+    let job = Job { options: vec![("replication.factor", "2")], ..Job::on(&servers.endpoints) };
+    job.outsider.tool("TopicCommand", &["--create", "--topic", job.output(0), "--replica-assignment", "1:2,2:6"]);
+    servers.order("stop", "kafka-6").await;
+    script(&["tool", "ClusterTool", "unregister", "--bootstrap-server", &servers.endpoints, "--id", "6"]);
+    let sink = MainSink { output: job.output(0).to_owned(), first_task: tarn_protocol::TaskId(0), parallelism: 2 };
+    claim_new(&job.process().with_main_sink(Some(sink))).await.unwrap();
+    assert_eq!(job.outsider.count_partitions(&job.own_topic("bookmarks")), 2);
 }

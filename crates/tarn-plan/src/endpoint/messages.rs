@@ -54,7 +54,7 @@ pub enum Order {
     /// No two.
     #[default]
     None,
-    /// Those that have the same value in this field.
+    /// Those that have the same value in this field, however they spell its name.
     By(String),
     /// All.
     Whole,
@@ -66,7 +66,8 @@ impl Order {
     fn key_among(&self, fields: &Fields<'_>, id: &str) -> String {
         let value = match self {
             Order::None => return id.to_owned(),
-            Order::By(field) => field_among(fields, field).and_then(|json| serde_json::from_str(json).ok()),
+            Order::By(field) => crate::spelling::nearest(field, fields.keys().map(|name| &*name.0))
+                .and_then(|name| serde_json::from_str(field_among(fields, name)?).ok()),
             Order::Whole => None,
         };
         let mut key = match value {

@@ -54,9 +54,13 @@ pub(crate) async fn vet(
         let own_stages = job.program.own_stages(source);
         let would_lack_rows = |table: &String| match heirs.contains(table) {
             true => own_stages.iter().any(|stage| has_had_rows(stage) && !heirs.contains(stage)),
-            false => job.program.reads_changelog(VertexId(id)) || has_had_rows(table),
+            false => {
+                job.program.reads_changelog(VertexId(id)) || table_sources.contains_key(table) && has_had_rows(table)
+            }
         };
-        let mut tables = table_sources.iter().filter(|(_, sources)| sources.contains(source)).map(|(table, _)| table);
+        // Those have the tables behind a stage with state too.
+        let changelogs = job.plan.terms.changelogs.iter();
+        let mut tables = changelogs.filter(|(_, sources)| sources.contains(source)).map(|(table, _)| table);
         let Some(table) = tables.find(|table| would_lack_rows(table)) else { continue };
         let stores = job.stores(0, Epoch::default()).map_err(|error| Refusal(format!("{error:#}")))?;
         let look = || find_lost_start(&stores, stream);

@@ -1,6 +1,7 @@
 //! `JOB-BINARY gateway`: a process that is only a gateway. It needs the job's streams, and no other process.
 
 use super::{ForeignStreams, Gateway, PATH_PREFIX};
+use crate::http::{Exit, serve_callers};
 use crate::monitor::{self, metrics};
 use crate::settings::Settings;
 use anyhow::{Context, Result, bail, ensure};
@@ -14,16 +15,13 @@ use tarn_plan::endpoint::messages::error_json;
 use tarn_plan::program::Program;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
 
-/// After SIGTERM it says that it is not ready, and serves for this long beside the longest deadline.
+/// After SIGTERM it says that it is not ready, and takes calls for this long.
 const LEAVING: Duration = Duration::from_secs(2);
 
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let (job, mut endpoints) = (program.plan(settings.parallelism).name, program.endpoints());
-    let longest = endpoints.iter().map(|served| served.deadline).max();
-    let longest =
-        longest.with_context(|| format!("job {job:?} has no endpoint for a gateway; add one with `serve`"))?;
+    ensure!(!endpoints.is_empty(), "job {job:?} has no endpoint for a gateway; add one with `serve`");
     let address = settings.http.context("a gateway needs an address to serve on; give --http")?;
     ensure!(
         settings.kafka.is_some() || settings.local.is_some(),
@@ -41,10 +39,10 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         let listener = http_runtime.spawn(async move { crate::listen(address) }).await??;
         tracing::info!("serving job {job:?} at {}", listener.local_addr()?);
-        let (leaving, is_leaving) = watch::channel(false);
-        let (probed, measured) = (gateway.clone(), gateway.clone());
+        let exit = Exit::default();
+        let (probed, measured, leaving) = (gateway.clone(), gateway.clone(), exit.clone());
         let ready = async move || {
-            let is_ready = probed.is_ready() && !*is_leaving.borrow();
+            let is_ready = probed.is_ready() && !leaving.has_begun();
             monitor::probe(is_ready, "the gateway has not found the job's streams yet, or is leaving")
         };
         let lost = async || {
@@ -56,10 +54,9 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
             .route("/healthz", get(async || monitor::probe(true, "")))
             .route("/readyz", get(ready))
             .fallback(lost);
-        http_runtime.spawn(crate::http::serve_callers(listener, routes, &settings.security, https, Some(gateway)));
+        http_runtime.spawn(serve_callers(listener, routes, &settings.security, https, Some(gateway), exit.clone()));
         terminate.recv().await;
-        leaving.send_replace(true);
-        tokio::time::sleep(LEAVING + longest).await;
+        exit.leave(LEAVING).await;
         Ok(())
     })
 }

@@ -34,6 +34,7 @@ pub struct Options {
     pub commit_time: Option<usize>,
     pub columns: Option<String>,
     pub skipped: Option<String>,
+    pub tables: Option<String>,
 }
 
 struct Rows {
@@ -44,7 +45,7 @@ struct Rows {
 
 impl Changes {
     pub fn new(table: &Table, is_avro: bool, options: Options) -> Result<Changes> {
-        let Options { mut key, commit_time, columns, skipped } = options;
+        let Options { mut key, commit_time, columns, skipped, tables } = options;
         if key.is_empty() {
             refuse!("a table from Debezium needs its PRIMARY KEY");
         }
@@ -62,6 +63,7 @@ impl Changes {
                 columns.as_deref().map_or(Ok(Debezium::json()), Debezium::json_without_schemas).map_err(Refusal::new)?
             }
         };
+        let format = format.tables(tables.as_deref()).map_err(Refusal::new)?;
         let mut places = skipped.iter().flat_map(|it| it.split(','));
         let format = places.try_fold(format, |format, place| {
             let (partition, offset) = place.trim().split_once(':')?;

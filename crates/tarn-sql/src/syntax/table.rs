@@ -14,8 +14,8 @@ use std::time::Duration;
 use tarn::backfill::wire::DecimalField;
 use tarn::{StartingOffsets, Watermarks};
 
-const OPTIONS: &str = "stream, format, avro_schema, debezium_columns, skip_messages, timestamp_unit, idle_after, \
-                       starting_offsets and postgres_table";
+const OPTIONS: &str = "stream, format, avro_schema, debezium_columns, debezium_tables, skip_messages, timestamp_unit, \
+                       idle_after, starting_offsets and postgres_table";
 
 #[derive(Default)]
 pub struct Table {
@@ -134,6 +134,10 @@ impl Table {
                     ("debezium_columns", _) => {
                         debezium.columns = Some(value);
                         misplaced.get_or_insert(("debezium_columns", option.span.start));
+                    }
+                    ("debezium_tables", _) => {
+                        debezium.tables = Some(value);
+                        misplaced.get_or_insert(("debezium_tables", option.span.start));
                     }
                     ("skip_messages", _) => {
                         debezium.skipped = Some(value);

@@ -98,7 +98,8 @@ fn read_change<K, V>(
 ) -> Result<(K, Option<V>), Error> {
     let key = message.key.ok_or("its key is null, but each message of a changelog needs one")?;
     let key = keys.decode(Message { value: key, is_tombstone: false, ..message });
-    let value = if message.is_tombstone { None } else { Some(values.decode(message)?) };
+    let value =
+        if message.is_tombstone { None } else { Some(values.decode(Message { is_of_table: true, ..message })?) };
     Ok((key.map_err(|error| format!("in its key: {error}"))?, value))
 }
 

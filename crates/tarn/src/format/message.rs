@@ -24,6 +24,8 @@ pub struct Message<'a> {
     pub offset: u64,
     /// See [`Fetched::gap_end`](tarn_plan::program::Fetched::gap_end).
     pub(crate) gap_end: Option<u64>,
+    /// Whether it is read as a table's value. That fills a key, and so need fill no field.
+    pub(crate) is_of_table: bool,
 }
 
 impl<'a> Message<'a> {
@@ -44,7 +46,17 @@ impl<'a> Message<'a> {
     #[inline]
     pub(crate) fn at(partition: u32, offset: u64, stored: tarn_connectors::Message<'a>) -> Message<'a> {
         let tarn_connectors::Message { key, value, is_tombstone, headers, timestamp_ms } = stored;
-        Message { key, value, is_tombstone, headers, timestamp_ms, partition, offset, gap_end: None }
+        Message {
+            key,
+            value,
+            is_tombstone,
+            headers,
+            timestamp_ms,
+            partition,
+            offset,
+            gap_end: None,
+            is_of_table: false,
+        }
     }
 }
 

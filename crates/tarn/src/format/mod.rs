@@ -53,20 +53,20 @@ pub use tarn_connectors::{Headers, without_byte_order_mark};
 mod changelog;
 pub(crate) mod debezium;
 mod envelope;
+mod json;
 mod kafka_key;
 mod message;
 mod rejected;
 pub(crate) mod row;
-mod wide_integers;
 
 pub use changelog::{Changelog, TimedChangelog};
 pub use debezium::{Debezium, DebeziumRows};
 pub use envelope::{Envelope, WithMetadata};
+pub(crate) use json::from_json;
 pub use kafka_key::KafkaKey;
 pub use message::{Header, Message, RawMessage};
 pub use rejected::Rejected;
 pub use row::Row;
-pub(crate) use wide_integers::from_json;
 
 pub(crate) const NOT_FINITE: &str =
     "it has NaN or an infinity, which JSON cannot hold; put None or a number in its place";
@@ -152,6 +152,8 @@ pub struct Draft {
     value: Vec<u8>,
     is_tombstone: bool,
     headers: Vec<u8>,
+    /// If it is a [`Rejected`], the partition and the offset that it was read from.
+    reject_of: Option<(u32, u64)>,
 }
 
 impl Draft {
@@ -218,22 +220,25 @@ impl Draft {
         self.set_key(key);
         self.value.clear();
         self.headers.clear();
-        self.is_tombstone = false;
+        (self.is_tombstone, self.reject_of) = (false, None);
     }
 }
 
 /// One JSON document in each message's value. A record with NaN or an infinity cannot be written.
 /// An integer beyond 64 bits cannot be read into a `serde_json::Value`, which would round it.
+///
+/// A message's field also fills one whose name differs by case, spaces, `_` or `-`. A message that has fields, and none of the
+/// record's, cannot be read, unless it is the value of a [`Changelog`].
 #[derive(Clone, Copy, Debug)]
 pub struct Json;
 
 impl<T: DeserializeOwned> Decode<T> for Json {
     fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
-        row.parse()
+        row.parse_record()
     }
 
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        Ok(from_json(without_byte_order_mark(message.payload()?))?)
+        Ok(json::from_message(without_byte_order_mark(message.payload()?), !message.is_of_table)?)
     }
 }
 

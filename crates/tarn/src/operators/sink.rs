@@ -82,6 +82,9 @@ impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
             let (encoded, has_unordered) = noting_unordered(|| self.format.encode(record, &mut self.draft));
             encoded.map_err(|error| unfit(&error))?;
             let timestamp_ms = self.time_of.map(|time_of| time_of(record) / 1000);
+            let is_refused = |it: &Draft| step.refusal(self.id, it.stored(), has_unordered).is_some();
+            let limits = step.input.limits.get(usize::from(self.id));
+            self.draft.fit_reject(limits, is_refused).map_err(|error| unfit(&error))?;
             let message = Message { timestamp_ms, ..self.draft.stored() };
             if let Some(refusal) = step.refusal(self.id, message, has_unordered) {
                 return Err(unfit(&refusal));

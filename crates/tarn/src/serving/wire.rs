@@ -18,7 +18,7 @@ pub struct ExplainedJson;
 
 impl<T: DeserializeOwned> Decode<T> for ExplainedJson {
     fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
-        row.parse()
+        Json.decode_row(row)
     }
 
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {

@@ -370,6 +370,57 @@ fn a_change_has_the_time_of_its_commit_and_an_incremental_snapshot_moves_no_wate
     Ok(())
 }
 
+#[test]
+fn a_truncation_that_meets_another_name_asks_whether_that_is_the_same_table() -> Outcome {
+    let of = |table: &str, op, key, lsn: u64| {
+        let source = json!({"table": table, "ts_us": START_US + lsn, "lsn": lsn});
+        let value = json!({"op": op, "after": {"level": 0, "notes": ""}, "source": source}).to_string().into();
+        RawMessage { value, ..change(op, key, 0, Value::Null) }
+    };
+    let (insert, truncation) = (of("clients", "c", Some(1), 1), of("customers", "t", None, 2));
+    for messages in [[insert.clone(), truncation.clone()], [truncation, insert]] {
+        let has_row = |format| {
+            let mut run = TestRun::new(job_of(format), 1)?;
+            feed(&mut run, messages.clone()).map(|()| run.take_text("out").pop().is_some_and(|it| it != "[1,null]"))
+        };
+        assert!(has_row(bare()).unwrap_err().to_string().contains("one_table()"));
+        assert_eq!((has_row(bare().one_table())?, has_row(bare().several_tables())?), (false, true));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_decimal_is_in_doubt_by_the_size_that_postgres_stores() {
+    let nulled = |digits: String| {
+        let row = |v: &str| {
+            let times = String::from_iter((0..80).map(|it| format!(r#""at{it}": "2025-01-01T00:00:00.123456Z", "#)));
+            let value = of_postgres("u", 1 + 20 * u64::from(v == "null"), json!("row"), Value::Null).value;
+            let value = String::from_utf8(value).unwrap().replace(r#""row""#, &format!(r#"{{{times}"v": {v}}}"#));
+            RawMessage { value: value.into(), ..write(1, 0, "") }
+        };
+        values::<Option<String>>("v numeric(38, 18)", [row(&digits), row("null")]).map(|all| all[1].is_none())
+    };
+    assert_eq!(nulled("5.000000000000000000".into()), Ok(true));
+    assert_eq!(nulled(format!("-{}.{}", "9".repeat(20), "9".repeat(18))), Ok(true));
+    assert!(nulled(format!("{}.5", "9".repeat(300))).unwrap_err().contains("REPLICA IDENTITY FULL"));
+}
+
+#[test]
+fn an_update_at_an_earlier_offset_is_passed_over_only_if_it_is_old_and_lacks_its_row() -> Outcome {
+    let mut run = TestRun::new(job_of(bare()), 1)?;
+    let history = [write(1, 1, "a"), write(1, 4, UNCHANGED), write(1, 7, "b"), write(1, 10, UNCHANGED)];
+    feed(&mut run, history.clone())?;
+    run.take("out");
+    // The last is from a topic that has been made anew.
+    for (offset, message) in [(1, &history[1]), (3, &history[3]), (0, &write(1, 13, UNCHANGED))] {
+        run = run.restart_as(job_of(bare()), 1)?;
+        run.send_at("in", message, (0, offset), None);
+        run.step()?;
+    }
+    assert_eq!(run.take_text("out"), [r#"[1,{"level":10,"notes":"b"}]"#, r#"[1,{"level":13,"notes":"b"}]"#]);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 

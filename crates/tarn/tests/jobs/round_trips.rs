@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tarn::format::{Decode, Draft, Encode, Envelope, Header, Json, Raw, RawMessage, Rejected, WithMetadata};
+use tarn::format::{Decode, Draft, Encode, Envelope, Header, Json, Raw, RawMessage, WithMetadata};
 use tarn::testing::TestRun;
 use tarn::{Data, Job};
 
@@ -60,35 +60,4 @@ fn json_refuses_a_number_that_it_would_write_as_null() {
     let can_write = |number: f64| Json.encode(&(None::<u8>, vec![vec![number], vec![]]), &mut Draft::default()).is_ok();
     assert_eq!([f64::MAX, f64::NAN, f64::NEG_INFINITY].map(can_write), [true, false, false]);
     assert!(Json.encode(&f32::INFINITY, &mut Draft::default()).is_err());
-}
-
-#[test]
-fn a_reject_is_whole_or_else_marked_and_small_enough_for_kafka() -> crate::Outcome {
-    let job = Job::new("rejects");
-    let (numbers, rejects) = job.source_with_rejects::<u64>("read", "in", Json);
-    numbers.sink("out", Json);
-    rejects.sink("rejects", Raw);
-    let mut run = TestRun::new(job, 1)?;
-    let (junk, small) = (|size_bytes| vec![b'x'; size_bytes], vec![Header::new("trace", "7")]);
-    let sent = [
-        RawMessage { value: junk(900_000), headers: small.clone(), ..RawMessage::default() },
-        RawMessage { value: junk(2_000_000), headers: small, ..RawMessage::default() },
-        RawMessage { key: Some(junk(2_000_000)), ..RawMessage::default() },
-        RawMessage { headers: vec![Header::new("", ""); 600_000], ..RawMessage::default() },
-    ];
-    sent.iter().for_each(|message| run.send_message("in", message));
-    run.step()?;
-
-    let rejects = run.take("rejects");
-    assert!(rejects.len() == 4 && rejects[0].value == sent[0].value && rejects[0].headers == sent[0].headers);
-    for (offset, reject) in rejects.iter().enumerate().skip(1) {
-        assert!(reject.value.len() + reject.key.iter().flatten().count() + 2 * reject.headers.len() < 500_000);
-        assert_eq!(reject.headers[0], Header::new("tarn-truncated", format!("partition 0, offset {offset}")));
-    }
-    assert_eq!(rejects[1].headers[1..], sent[1].headers);
-
-    let (message, reason, mut draft) = (RawMessage::default(), String::new(), Draft::default());
-    Raw.encode(&Rejected { message, reason, partition: 3, offset: 7, is_truncated: true }, &mut draft)?;
-    assert_eq!(RawMessage::from(draft.message()).headers, [Header::new("tarn-truncated", "partition 3, offset 7")]);
-    Ok(())
 }

@@ -204,7 +204,10 @@ impl Client {
             let what = format!("create {topic} ({})", result.error_message.unwrap_or_default());
             match result.error_code {
                 code if code == ResponseError::TopicAlreadyExists.code() => Ok(None),
-                code if is_against_policy(code) => Ok(Some(format!("Kafka could not {what}"))),
+                // A partition that it was placed beside may still list a broker that has been unregistered.
+                code if is_against_policy(code) || code == ResponseError::InvalidReplicaAssignment.code() => {
+                    Ok(Some(format!("Kafka could not {what}")))
+                }
                 code => check(code, what).map(|()| None),
             }
         })

@@ -167,8 +167,19 @@ fn is_list_with_no_placeholder(cell: &Cell<'_>) -> bool {
 
 /// By the time that a value is moved, all larger ones have been.
 fn may_be_out_of_line(cell: &Cell<'_>, sizes_of_row: &[usize]) -> bool {
-    let size = size_of(cell);
+    let size = size_of_decimal(cell).unwrap_or_else(|| size_of(cell));
     size > TOAST_POINTER_BYTES && size + sizes_of_row.iter().map(|it| size.min(*it)).sum::<usize>() > TOAST_ROW_BYTES
+}
+
+/// What PostgreSQL stores of a value with no placeholder, if that is a decimal: a header, and two bytes for each four digits
+/// on either side of the point. It leaves out the zeros at both ends.
+fn size_of_decimal(cell: &Cell<'_>) -> Option<usize> {
+    let Cell::Text(text) = cell else { return None };
+    let digits = text.trim_start_matches('-');
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let groups = whole.trim_start_matches('0').len().div_ceil(4) + fraction.trim_end_matches('0').len().div_ceil(4);
+    let header = if fraction.len() < 64 { 3 } else { 5 };
+    whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit()).then_some(header + 2 * groups)
 }
 
 /// No less than PostgreSQL stores of it.

@@ -126,6 +126,19 @@ impl Commit {
     }
 }
 
+/// Whether `topic` has the name that Debezium gives that of this message's table, so that nothing has been routed to it.
+/// A mirror puts a name before that. Delimiters are a setting, and Debezium replaces what Kafka does not allow.
+pub(super) fn is_own_topic(topic: &str, source: &[Field<'_>], database: Database) -> bool {
+    let has_db = matches!(database, Database::MySql | Database::SqlServer);
+    let parts = ["name", "db", "schema", "table"].into_iter().filter(|it| has_db || *it != "db");
+    let own = String::from_iter(parts.filter_map(|name| match &source.iter().find(|it| it.0 == name)?.1 {
+        Cell::Text(text) => Some(&**text),
+        _ => None,
+    }));
+    let letters = |name: &str| String::from_iter(name.chars().filter(char::is_ascii_alphanumeric));
+    letters(topic).ends_with(&letters(&own))
+}
+
 /// The 80 bits of one like `00000031:00000a10:0003`.
 fn sql_server_lsn(text: &str) -> Option<u128> {
     let digits = text.replace(':', "");

@@ -1,7 +1,7 @@
 //! What one message says, or one row of an export.
 
 use super::columns::{Columns, Earlier, Omissions};
-use super::commit::{Commit, Database, Place, Rank};
+use super::commit::{Commit, Database, Place, Rank, is_own_topic};
 use super::converter::{Converter, Part};
 use super::shape::Shape;
 use super::types::{Type, integer_of};
@@ -44,7 +44,10 @@ pub(super) enum Action<K> {
     Tombstone(K),
     /// With the reason.
     Unreadable(K, String),
-    Truncate,
+    Truncate {
+        /// See [`is_own_topic`].
+        is_in_own_topic: bool,
+    },
     /// It changes no row.
     None,
 }
@@ -82,7 +85,7 @@ impl<K> Action<K> {
             Action::Write(key, ..) | Action::Delete(key) | Action::Tombstone(key) | Action::Unreadable(key, _) => {
                 Some(key)
             }
-            Action::Truncate | Action::None => None,
+            Action::Truncate { .. } | Action::None => None,
         }
     }
 }
@@ -128,6 +131,7 @@ pub(super) struct Events<R> {
 /// A message's value.
 struct Envelope<'a> {
     op: std::borrow::Cow<'a, str>,
+    source: Vec<Field<'a>>,
     commit: Commit,
     written_us: Option<u64>,
     before: Cell<'a>,
@@ -206,9 +210,10 @@ impl<R: DebeziumRows> Events<R> {
         let is_known = |name: &str| {
             row.iter().any(|it| is_spelling_of(&it.0, name)) || self.wanted.iter().any(|it| is_spelling_of(it, name))
         };
-        if let Some(name) = kind.field_names().find(|name| !is_known(name)) {
+        if let Some(name) = kind.lasting_names().find(|name| !is_known(name)) {
             return Some(format!(
-                "neither its row nor the job's type has the listed column `{name}`; correct that name"
+                "neither its row nor the job's type has the listed column `{name}`; correct that name, or if \
+                 older rows lack the column, list it with the word `added` after its type"
             ));
         }
         let has_no_unit = |Field(name, cell): &&Field<'_>| {
@@ -236,13 +241,15 @@ impl<R: DebeziumRows> Events<R> {
         let commit = Commit::of(&source, if matches!(&*op, "d" | "t") { Rank::Removal } else { Rank::Write })?;
         let mut number = |name| u64::try_from(integer_of(&field(name))?).ok();
         let written_us = number("ts_us").or(number("ts_ms").map(|it| it.saturating_mul(1000)));
-        Ok(Some(Envelope { op, commit, written_us, before: field("before"), after: field("after"), kind }))
+        Ok(Some(Envelope { op, source, commit, written_us, before: field("before"), after: field("after"), kind }))
     }
 
     /// Sets the event's time and place as soon as those are known.
     fn action_of(&self, message: Message<'_>, event: &mut Event<R::Key>) -> Result<Action<R::Key>, Error> {
         let arena = &Bump::new();
-        let Some(Envelope { op, commit, written_us, before, after, kind }) = self.envelope_of(message, arena)? else {
+        let Some(Envelope { op, source, commit, written_us, before, after, kind }) =
+            self.envelope_of(message, arena)?
+        else {
             return Ok(Action::Tombstone(self.key_of(message, Database::Other, arena).0));
         };
         let Commit { database, table, .. } = commit;
@@ -277,7 +284,7 @@ impl<R: DebeziumRows> Events<R> {
                 Action::Write(key, operation, postcard::to_stdvec(&columns)?.into())
             }
             ("d", _) => Action::Delete(keyed(Vec::new())),
-            ("t", _) => Action::Truncate,
+            ("t", _) => Action::Truncate { is_in_own_topic: is_own_topic(&self.stream, &source, database) },
             (op, after) => return Err(format!("its `op` is {op:?}, and its `after` is {after}").into()),
         };
         event.moves_watermark = !(op == "r" && commit.is_incremental);

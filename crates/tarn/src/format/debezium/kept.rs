@@ -219,13 +219,14 @@ impl<'a, 'b, K: Data> Keys<'a, 'b, K> {
         self.cx.map(Self::GONE).iter().for_each(|(_, known)| visit(known));
     }
 
-    pub fn last_truncation(&mut self, table: Option<u64>) -> Option<Truncation> {
+    /// The last of each table, with the newest first.
+    pub fn truncations(&mut self) -> Vec<Truncation> {
         let former = |it: Position| {
             let Position { time_us, partition, .. } = it;
             Truncation { table: None, place: it.place(Some(Rank::Removal)), time_us, partition, written_us: time_us }
         };
         let all = self.cx.value(TRUNCATIONS).get().unwrap_or_default();
-        all.into_iter().find(|it| it.table == table).or(self.shard.truncation.map(former))
+        all.into_iter().rev().chain(self.shard.truncation.map(former)).collect()
     }
 
     pub fn note_truncation(&mut self, truncation: Truncation) {

@@ -45,6 +45,15 @@ pub struct Debezium {
     export_key: Vec<String>,
     /// Each is a partition and an offset.
     skipped: BTreeSet<(u32, u64)>,
+    tables: Tables,
+}
+
+/// How many tables the job says that its topic has. A renamed table's messages look just like those of a second one.
+#[derive(Clone, Copy, PartialEq)]
+enum Tables {
+    Unsaid,
+    One,
+    Several,
 }
 
 /// Makes a job's keys and values of a table's columns. A language that has no serde has its own.
@@ -105,7 +114,8 @@ impl Debezium {
 
     /// The same with `schemas.enable=false`. Nothing in such a message tells a date from a number, or a decimal from text.
     /// So `columns` lists those that Debezium encodes, with their types in the database, as in
-    /// `"credit numeric(12, 2), born date"`. It may be empty.
+    /// `"credit numeric(12, 2), born date"`. It may be empty. A column that older rows lack ends with `added`, as in
+    /// `"born date added"`, unless the job's type has a field for it.
     pub fn json_without_schemas(columns: &str) -> Result<Debezium, Error> {
         Ok(Debezium::with(Converter::json(Some(Type::of_declared(columns)?))))
     }
@@ -117,7 +127,33 @@ impl Debezium {
     }
 
     fn with(converter: Converter) -> Debezium {
-        Debezium { converter, export_time: "timestamp".to_owned(), export_key: Vec::new(), skipped: BTreeSet::new() }
+        let (export_key, skipped) = Default::default();
+        Debezium { converter, export_time: "timestamp".to_owned(), export_key, skipped, tables: Tables::Unsaid }
+    }
+
+    /// Says that the topic has one table, whatever names that has had. A truncation then deletes every earlier row.
+    ///
+    /// Without this or [`several_tables`](Self::several_tables), a truncation stops the job if it is in doubt which is so.
+    #[must_use]
+    pub fn one_table(self) -> Debezium {
+        Debezium { tables: Tables::One, ..self }
+    }
+
+    /// Says that several tables are routed to the topic. A truncation then deletes only the rows that have its table's name.
+    #[must_use]
+    pub fn several_tables(self) -> Debezium {
+        Debezium { tables: Tables::Several, ..self }
+    }
+
+    /// The same for a language that has the word `one` or `several`.
+    #[doc(hidden)]
+    pub fn tables(self, word: Option<&str>) -> Result<Debezium, Error> {
+        match word {
+            None => Ok(self),
+            Some("one") => Ok(self.one_table()),
+            Some("several") => Ok(self.several_tables()),
+            Some(other) => Err(format!("a topic's tables are `one` or `several`, and not `{other}`").into()),
+        }
     }
 
     /// Names the column of an export from whose time each row holds, if that is not `timestamp`. Only a backfill of a
@@ -200,7 +236,7 @@ impl Job {
         rows: R,
         watermarks: Option<Watermarks>,
     ) -> Stream<Change<R::Key, R::Value>> {
-        let (rows, is_timed) = (Arc::new(rows), watermarks.is_some());
+        let (rows, is_timed, tables) = (Arc::new(rows), watermarks.is_some(), format.tables);
         let wanted =
             Row::new(&Cell::Fields(Vec::new()), &Conventions::default()).fields_asked(|row| drop(rows.value(row)));
         let events = Events::new(stream, format, rows.clone(), wanted.clone(), is_timed);
@@ -208,6 +244,6 @@ impl Job {
             Some(watermarks) => self.timed_source(name, stream, events, watermarks),
             None => self.source(name, stream, events),
         };
-        stages::follow(events, name, Table { stream: stream.to_owned(), rows, is_timed }, wanted)
+        stages::follow(events, name, Table { stream: stream.to_owned(), rows, is_timed, tables }, wanted)
     }
 }

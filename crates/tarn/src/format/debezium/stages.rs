@@ -93,7 +93,7 @@ fn shards_of<K: Data>(event: &Event<K>) -> std::ops::Range<u64> {
             let shard = shard_of(key).unwrap_or_else(|fault| fault.escape());
             shard..shard + 1
         }
-        (Action::Truncate, _) => 0..SHARD_COUNT,
+        (Action::Truncate { .. }, _) => 0..SHARD_COUNT,
         _ => 0..0,
     }
 }

@@ -3,11 +3,11 @@
 //! A key's last message decides its row, unless one real change proves it a repeat. To apply a repeat is wrong for a moment,
 //! since the later changes are repeated after it. To drop a change is wrong for good. So a message that is in doubt is applied.
 
-use super::DebeziumRows;
 use super::columns::{Columns, Earlier};
 use super::commit::Place;
 use super::event::{Action, Arrival, Event, Operation, stop};
 use super::kept::{Applied, Dropped, KeptRow, Keys, Known, Obstacle, Origin, Truncation};
+use super::{DebeziumRows, Tables};
 use crate::format::Row;
 use crate::format::row::Conventions;
 use crate::{Change, Error};
@@ -22,6 +22,13 @@ const PASSED_COLUMN: &str = "its key has moved to another partition, where a lat
 const TWO_ROWS: &str = "it deletes a key that its transaction has given to a second row, so a table by key cannot tell which \
                         row is left. Either the primary key is DEFERRABLE, or a truncation in another partition has yet to \
                         arrive. If the newer row is left, skip the tombstone after this message too";
+const WHICH_TABLES: &str = "a truncation has met a row that has another table's name, or none, and the messages do not show \
+                            whether that is the same table. If the topic has one table, whatever its names, give the format \
+                            one_table() in Rust, tables=\"one\" in Python or debezium_tables = 'one' in SQL. If several are \
+                            routed to it, say several in place of one";
+const UNNAMED_ROW: &str = "it truncates one of the topic's tables, and a row from an export or from an earlier release does not \
+                           say which table it is of. Have Debezium write a snapshot to a new topic, and discard the source \
+                           and its tables";
 
 /// A change, or the dead letter of one. The two are apart, since a record that fails leaves no trace.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,6 +42,7 @@ pub(super) struct Table<R> {
     pub stream: String,
     pub rows: Arc<R>,
     pub is_timed: bool,
+    pub tables: Tables,
 }
 
 type Outcomes<R> = Vec<Outcome<<R as DebeziumRows>::Key, <R as DebeziumRows>::Value>>;
@@ -47,6 +55,18 @@ impl Known {
     fn has_read(&self, arrival: Arrival) -> bool {
         self.last.is_some_and(|last| last.partition == arrival.partition && last.offset >= Some(arrival.offset))
             || self.dropped.is_some_and(|it| it.partition == arrival.partition && it.offset >= arrival.offset)
+    }
+
+    /// For a message that is read again: whether it needs the row before it, in whose place the key has a later one or none.
+    /// The message that gave the key that is still to come, so the key can stay as it is.
+    fn is_too_late_to_fill<K>(&self, event: &Event<K>) -> Result<bool, Error> {
+        let Action::Write(_, Operation::Update, columns) = &event.action else { return Ok(false) };
+        // Its offset is no proof of that, since the source may have been given another topic.
+        if !event.place.zip(self.place).is_some_and(|(own, last)| own != last && own.is_through(last)) {
+            return Ok(false);
+        }
+        let filled = postcard::from_bytes::<Columns<'_>>(columns)?.fill(self.row_before(event))?;
+        Ok(filled.is_borrowed || filled.doubt.is_some())
     }
 
     /// By the time that the topic is read again, compaction may have left only this message.
@@ -128,13 +148,12 @@ impl Truncation {
         }
     }
 
-    /// Rows that were written after it may have come before it: as the first of two copies, or through other partitions.
+    /// Whether it leaves a row of its own table. Rows that were written after it may have come before it: as the first of
+    /// two copies, or through other partitions.
     fn spares(self, known: &Known, is_counted: bool) -> bool {
-        let (Some(row), Some(last)) = (&known.row, known.last) else { return true };
+        let (Some(_), Some(last)) = (&known.row, known.last) else { return true };
         let places = self.place.zip(known.place);
-        let is_of_other_table = row.table.is_some_and(|table| Some(table) != self.table);
-        is_of_other_table
-            || places.is_some_and(|(own, rows)| own.is_through(rows))
+        places.is_some_and(|(own, rows)| own.is_through(rows))
             || match last.origin {
                 Origin::Export => is_counted || known.time_us > self.time_us,
                 Origin::Log if places.is_some_and(|(own, rows)| rows.is_through(own)) => false,
@@ -153,6 +172,9 @@ impl<R: DebeziumRows> Table<R> {
         let (mut known, arrival) = (known.unwrap_or_default(), event.arrival);
         let is_export = matches!(event.action, Action::Write(_, Operation::Export, _));
         if !is_export && known.has_read(arrival) {
+            if known.is_too_late_to_fill(event)? {
+                return Ok(Vec::new());
+            }
             let last = known.last.map(|last| Applied { origin: Origin::Other, ..last });
             known = Known { row: known.row.map(|row| KeptRow { digest: None, ..row }), last, ..Known::default() };
         }
@@ -189,8 +211,24 @@ impl<R: DebeziumRows> Table<R> {
         if known.outdates(event) {
             return true;
         }
-        let truncation = event.table.and_then(|_| keys.last_truncation(event.table)).filter(|it| it.outdates(event));
+        let mut later = keys.truncations().into_iter().filter(|it| event.table.is_some() && it.outdates(event));
+        // Format 28 kept no name with its truncation, and applied that to every table.
+        let truncation = later.find(|it| it.table.is_none() || self.is_one_table(it.table, event.table, event));
         truncation.inspect(|it| self.expect_order(event, it.partition)).is_some()
+    }
+
+    /// Whether two names are those of one table. It stops the job at `event` if nothing shows that.
+    fn is_one_table(&self, one: Option<u64>, other: Option<u64>, event: &Event<R::Key>) -> bool {
+        let is_in_own_topic = matches!(event.action, Action::Truncate { is_in_own_topic: true });
+        let reason = match (self.tables, one.zip(other)) {
+            (Tables::One, _) => return true,
+            (_, Some((one, other))) if one == other => return true,
+            (Tables::Several, Some(_)) => return false,
+            (Tables::Unsaid, None) if is_in_own_topic => return true,
+            (Tables::Unsaid, _) => WHICH_TABLES,
+            (Tables::Several, None) => UNNAMED_ROW,
+        };
+        stop(&self.stream, event.arrival.partition, event.arrival.offset, reason)
     }
 
     /// Versions that have overtaken one another cannot be put right afterwards, as a table's last rows can.
@@ -290,7 +328,8 @@ impl<R: DebeziumRows> Table<R> {
         let Arrival { partition, written_us, .. } = event.arrival;
         let truncation =
             Truncation { table: event.table, place: event.place, time_us: event.time_us, partition, written_us };
-        let last = keys.last_truncation(event.table);
+        let is_own = |table: Option<u64>| self.tables == Tables::One || table.is_none() || table == event.table;
+        let last = keys.truncations().into_iter().find(|it| is_own(it.table));
         let is_first_copy = last.is_none_or(|last| last.place.is_none() || last.place != event.place);
         match last {
             Some(later) if is_first_copy && later.outdates(event) => self.expect_order(event, later.partition),
@@ -301,7 +340,7 @@ impl<R: DebeziumRows> Table<R> {
 
         let expect_order = |known: &Known| {
             let is_later = event.place.zip(known.place).is_some_and(|(own, keys)| own.is_through(keys));
-            let is_own = known.row.as_ref().is_none_or(|row| row.table.is_none_or(|table| Some(table) == event.table));
+            let is_own = known.row.as_ref().is_none_or(|row| is_own(row.table));
             if let Some(last) = known.last.filter(|_| is_first_copy && is_later && is_own) {
                 self.expect_order(event, last.partition);
             }
@@ -312,7 +351,10 @@ impl<R: DebeziumRows> Table<R> {
         let mut gone = Vec::new();
         keys.each_row(|key, home, known| {
             expect_order(&known);
-            gone.extend((!truncation.spares(&known, event.is_counted)).then_some((key, home, known.time_us)));
+            let table = known.row.as_ref().and_then(|row| row.table);
+            if !truncation.spares(&known, event.is_counted) && self.is_one_table(table, event.table, event) {
+                gone.push((key, home, known.time_us));
+            }
         });
         let delete = |(key, home, last_us): (R::Key, _, u64)| {
             let time_us = last_us.max(truncation.time_us);

@@ -49,6 +49,8 @@ pub(super) enum Type {
     Fields(BTreeMap<String, Type>),
     /// A listed type that is the first of these, except in the databases that follow.
     Listed(Box<Type>, Vec<(Database, Type)>),
+    /// A listed column that older rows lack.
+    Added(Box<Type>),
     /// A listed `timestamp` from a database that has none, whose unit is anyone's guess.
     UnknownUnit,
 }
@@ -127,6 +129,9 @@ impl Type {
     }
 
     fn of_words(words: &str) -> Option<Type> {
+        if let Some(kind) = words.strip_suffix("added") {
+            return Some(Type::Added(Type::of_words(kind)?.into()));
+        }
         if let Some(item) = words.strip_suffix("[]") {
             return Some(Type::List(Type::of_words(item)?.in_database(Database::Postgres).clone().into()));
         }
@@ -175,8 +180,11 @@ impl Type {
     }
 
     fn in_database(&self, database: Database) -> &Type {
-        let Type::Listed(usual, others) = self else { return self };
-        others.iter().find(|it| it.0 == database).map_or(usual, |it| &it.1)
+        match self {
+            Type::Added(kind) => kind.in_database(database),
+            Type::Listed(usual, others) => others.iter().find(|it| it.0 == database).map_or(usual, |it| &it.1),
+            _ => self,
+        }
     }
 
     /// Whether Debezium writes a null where a large value of it has not changed.
@@ -187,8 +195,10 @@ impl Type {
         }
     }
 
-    pub fn field_names(&self) -> impl Iterator<Item = &String> {
-        (if let Type::Fields(fields) = self { Some(fields.keys()) } else { None }).into_iter().flatten()
+    /// The names of the columns that every row has.
+    pub fn lasting_names(&self) -> impl Iterator<Item = &String> {
+        let fields = (if let Type::Fields(fields) = self { Some(fields) } else { None }).into_iter().flatten();
+        fields.filter(|it| !matches!(it.1, Type::Added(_))).map(|it| it.0)
     }
 
     /// What `cell` stands for. One that makes no sense is unreadable, which matters only if the job wants it.

@@ -4,6 +4,7 @@ mod agreement;
 mod indexes;
 mod outline;
 mod reader;
+mod widths;
 mod without_registry;
 
 use super::framing::put_id;

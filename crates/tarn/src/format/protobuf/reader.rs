@@ -70,13 +70,13 @@ impl ProtobufReader {
     }
 }
 
-impl<T: prost::Message + Default + DeserializeOwned> Decode<T> for ProtobufReader {
+impl<T: prost::Message + Default + DeserializeOwned + 'static> Decode<T> for ProtobufReader {
     fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
         row.parse()
     }
 
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        Ok(T::decode(self.body(message)?)?)
+        super::widths::decode(self.body(message)?)
     }
 
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {

@@ -182,23 +182,80 @@ fn any_bytes_are_read_or_refused() {
     });
 }
 
+/// The same type with two widths of number.
+macro_rules! sales {
+    ($($name:ident $signed:ident $unsigned:ident $zigzag:ident $map:tt $int:ty, $uint:ty;)*) => {$(
+        #[derive(Clone, PartialEq, prost::Message, serde::Serialize, serde::Deserialize)]
+        struct $name {
+            #[prost($signed, tag = "1")]
+            cents: $int,
+            #[prost($unsigned, optional, tag = "2")]
+            count: Option<$uint>,
+            #[prost($zigzag, repeated, tag = "3")]
+            steps: Vec<$int>,
+            #[prost(btree_map = $map, tag = "4")]
+            shares: std::collections::BTreeMap<String, $int>,
+            #[prost(message, repeated, tag = "5")]
+            parts: Vec<$name>,
+            #[prost(int64, tag = "6")]
+            time_us: i64,
+            #[prost(bytes = "vec", tag = "7")]
+            blob: Vec<u8>,
+            #[prost(double, repeated, tag = "8")]
+            rates: Vec<f64>,
+        }
+    )*};
+}
+
+sales! {
+    Narrow int32 uint32 sint32 "string, int32" i32, u32;
+    Wide int64 uint64 sint64 "string, int64" i64, u64;
+}
+
+fn wide(random: &mut fastrand::Rng, depth: u8) -> Wide {
+    let mut number = || {
+        let edge: i64 = random.choice([0, 1 << 31, 1 << 32, 3 << 31, 1 << 50]).unwrap();
+        if random.u8(..8) == 0 { (edge + random.i64(-1..2)) * random.i64(-1..2) } else { random.i32(..).into() }
+    };
+    Wide {
+        cents: number(),
+        count: Some(number().unsigned_abs()),
+        steps: vec![number(), number()],
+        shares: [("überß".to_owned(), number())].into(),
+        parts: Vec::from_iter((depth < 2).then(|| wide(random, depth + 1))),
+        time_us: random.i64(..),
+        blob: b"\x08\x85\x80\x80\x80\x10".into(),
+        rates: vec![-random.f64()],
+    }
+}
+
+#[test]
+fn a_number_that_its_writer_has_widened_is_read_whole_or_refused() {
+    let (random, mut refusals) = (&mut fastrand::Rng::with_seed(1), 0);
+    for _ in 0..3000 {
+        let written = wide(random, 0);
+        // The job's type lacks the last field, which has a long number too.
+        let bytes =
+            [b"\0\0\0\0\x01\0", &prost::Message::encode_to_vec(&written)[..], b"\x78\x85\x80\x80\x80\x10"].concat();
+        let read: Option<Narrow> = Protobuf::one_type().decode(Message::new(None, &bytes)).ok();
+        let exact = serde_json::from_value(serde_json::to_value(&written).unwrap()).ok();
+        assert_eq!(read, exact, "{written:?}");
+        refusals += u32::from(read.is_none());
+    }
+    assert!((500..2500).contains(&refusals), "{refusals}");
+}
+
 mod known_issues {
     use super::*;
 
-    #[derive(prost::Message, serde::Deserialize)]
-    struct Payment {
-        #[prost(int32, tag = "1")]
-        cents: i32,
-    }
-
-    /// clients-604
+    /// unchecked-proto
     #[test]
-    #[should_panic(expected = "it has been cut to 5")]
-    fn a_number_that_its_writer_has_widened_is_not_cut_to_32_bits() {
-        // After the id and the index comes field 1, with 2 ** 32 + 5.
-        let message = Message::new(None, b"\0\0\0\0\x01\0\x08\x85\x80\x80\x80\x10");
-        if let Ok(Payment { cents }) = Protobuf::one_type().decode(message) {
-            panic!("it has been cut to {cents}");
-        }
+    #[should_panic(expected = "readers would take the cents for the time")]
+    fn a_sink_refuses_a_file_that_its_type_was_not_made_from() {
+        let schema = r#"syntax = "proto3"; message Wide { int64 time_us = 1; int64 cents = 6; }"#;
+        let writer = Protobuf::writer(&SchemaRegistry::new("http://localhost").unwrap(), schema, "Wide").unwrap();
+        let job = crate::Job::new("sales");
+        job.source::<Wide>("read", "in", Json).sink("out", writer);
+        assert!(crate::testing::TestRun::new(job, 1).is_err(), "readers would take the cents for the time");
     }
 }

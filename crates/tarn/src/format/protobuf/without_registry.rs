@@ -81,12 +81,12 @@ fn stop_at(id: WriterId, Message { partition, offset, .. }: Message<'_>) -> ! {
     .escape()
 }
 
-impl<T: prost::Message + Default + DeserializeOwned> Decode<T> for ProtobufWithoutRegistry {
+impl<T: prost::Message + Default + DeserializeOwned + 'static> Decode<T> for ProtobufWithoutRegistry {
     fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
         row.parse()
     }
 
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        Ok(T::decode(self.body(message)?)?)
+        super::widths::decode(self.body(message)?)
     }
 }

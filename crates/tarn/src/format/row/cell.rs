@@ -59,7 +59,7 @@ pub enum Cell<'a> {
 pub struct Field<'a>(#[serde(borrow)] pub Cow<'a, str>, #[serde(borrow)] pub Cell<'a>);
 
 #[derive(Deserialize)]
-pub(super) struct JsonText<'a>(#[serde(borrow)] pub Cow<'a, str>);
+pub(in crate::format) struct JsonText<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 /// Reads a JSON object.
 struct JsonFields {

@@ -1,8 +1,9 @@
 //! Reading a row as a Rust type.
 
-use super::{Cell, Misfit, Row, Wanted};
+use super::{Cell, Misfit, Row, Wanted, fills_nothing, is_spelling_of};
+use crate::Error;
 use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
-use serde::de::{DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
+use serde::de::{DeserializeOwned, DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
 use serde::{Deserializer, forward_to_deserialize_any};
 use std::any::type_name;
 
@@ -11,6 +12,47 @@ pub(super) struct Reader<'a>(pub Row<'a>);
 struct Fields<'a, I> {
     rest: I,
     current: Option<Row<'a>>,
+}
+
+impl Row<'_> {
+    /// Like [`parse`](Self::parse), and refuses a row that has only fields which the record lacks, unless it is a table's.
+    pub(crate) fn parse_record<T: DeserializeOwned>(self) -> Result<T, Error> {
+        let (record, mut wanted) = (self.parse()?, &[][..]);
+        let _ = T::deserialize(FieldNames(&mut wanted));
+        let given = self.fields().map(Row::name);
+        let is_sound = |name: &str| name == "key" || wanted.iter().any(|it| is_spelling_of(it, name));
+        let is_whole_row = self.name.is_empty() && self.key_columns().is_empty() && !wanted.is_empty();
+        if is_whole_row && !given.clone().any(is_sound) && !given.clone().all(|name| self.is_metadata(name)) {
+            return Err(fills_nothing(wanted, &Vec::from_iter(given)).into());
+        }
+        Ok(record)
+    }
+}
+
+/// It only notes which fields a struct has.
+struct FieldNames<'a>(&'a mut &'static [&'static str]);
+
+impl<'de> Deserializer<'de> for FieldNames<'_> {
+    type Error = Misfit;
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Misfit> {
+        Err(Misfit::new(""))
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Misfit> {
+        *self.0 = names;
+        self.deserialize_any(visitor)
+    }
+
+    forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit unit_struct
+        newtype_struct seq tuple tuple_struct map enum identifier ignored_any
+    }
 }
 
 macro_rules! integers {

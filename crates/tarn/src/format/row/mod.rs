@@ -19,6 +19,9 @@ pub use cell::{Cell, Field, NULL_MARKERS};
 pub use names::{fills_nothing, is_spelling_of, meant_by};
 pub use wanted::Wanted;
 
+pub(super) use cell::JsonText;
+pub(super) use respelling::names_in;
+
 use crate::Error;
 use jiff::tz::TimeZone;
 use serde::de::DeserializeOwned;

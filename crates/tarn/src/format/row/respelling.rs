@@ -13,6 +13,11 @@ use std::fmt;
 #[derive(Default)]
 struct Entries<'a>(SmallVec<[(Cow<'a, str>, &'a str); 16]>);
 
+/// Those of an object's entries.
+pub(in crate::format) fn names_in(json: &str) -> Option<Vec<Cow<'_, str>>> {
+    Some(serde_json::from_str::<Entries<'_>>(json).ok()?.0.into_iter().map(|(name, _)| name).collect())
+}
+
 impl Wanted {
     /// The message with the type's names, unless it has those already. It fails for one that fills no field.
     /// Any other mistake is left for the type's own reader to report.

@@ -133,20 +133,3 @@ mod fuzz {
         });
     }
 }
-
-mod known_issues {
-    use crate::format::{Decode, Json, Message};
-
-    #[derive(serde::Deserialize)]
-    struct Payment {
-        card_country: Option<String>,
-    }
-
-    /// reports-504
-    #[test]
-    #[should_panic(expected = "the field is empty")]
-    fn a_live_source_matches_names_as_a_backfill_does() {
-        let payment: Payment = Json.decode(Message::new(None, br#"{"cardCountry": "DK"}"#)).unwrap();
-        assert_eq!(payment.card_country.expect("the field is empty"), "DK");
-    }
-}

@@ -1,4 +1,4 @@
-"""Bugs of tables from Debezium. Those that are marked are open; see docs/known-issues.md."""
+"""Tables from Debezium whose messages are made by hand: truncations, lost starts, and messages that are read again."""
 
 import json
 import subprocess
@@ -6,10 +6,9 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-import pandas as pd
 import pytest
 import tarn
-from known_issues import expect, known_issue, launch, no_failure, running, script, settled, stop
+from known_issues import launch, running, script, settled, stop
 from support import PROGRAMS, Launcher, wait_for
 from tarn.testing import JobFailed
 
@@ -72,35 +71,54 @@ def test_an_update_that_brings_a_row_into_a_publication_gives_no_placeholder() -
         rows_of(Named, "", change("c", 1, 1, UNCHANGED))
 
 
-@known_issue("tables-703")
-def test_one_tables_truncation_spares_the_exported_rows_of_another(tmp_path: Path) -> None:
+def truncating(job: Launcher, *changes: dict[str, Any]) -> Any:
+    """The name that key 1 has after them, or the start of what the job says as it stops."""
+    job.await_protection()
+    job.tarn("send", "in", input="".join(json.dumps(it) + "\n" for it in [*changes, change("c", MARK, 99, "mark")]))
+    seen = wait_for(lambda: job.status().get("error") or "mark" in job.tarn("tail", "seen", "--no-follow"))
+    if isinstance(seen, str):
+        return next((it for it in ['tables="one"', "snapshot to a new topic"] if it in seen), seen)
+    wait_for(lambda: name_of(job, MARK))
+    return name_of(job, 1)
+
+
+def saying(tables: str | None) -> str:
+    return CODE.replace('columns=""', f'columns="", tables={tables!r}') + 'table.sink("seen")'
+
+
+@pytest.mark.parametrize(
+    ("table", "tables", "expected"),
+    [
+        ("south", None, 'tables="one"'),
+        ("south", "one", None),
+        ("south", "several", "snapshot to a new topic"),
+        # The topic is named for this table, so nothing has been routed.
+        ("in", None, None),
+    ],
+)
+def test_a_truncation_deletes_an_exported_row_only_if_that_is_of_its_table(
+    tmp_path: Path, table: str, tables: str | None, expected: str | None
+) -> None:
     (tmp_path / "in.csv").write_text("id,name\n1,north\n2,south\n")
     flags = ["--input=in=in.csv", "--key=in=id", "--save=warm"]
-    program = [PROGRAMS / "python", script(tmp_path, CODE)]
+    program = [PROGRAMS / "python", script(tmp_path, saying(tables))]
     subprocess.run([PROGRAMS / "tarn", "backfill", *flags, "--", *program], cwd=tmp_path, check=True)
-    with launch(tmp_path, CODE, ONE_PARTITION, "--from=warm") as job:
-        follow(job, change("u", 2, 1, "south", table="south"), change("t", 0, 2, table="south"))
-        assert name_of(job, 2) is None
-        expect(name_of(job, 1), "north", symptom=None)
+    with launch(tmp_path, saying(tables), ONE_PARTITION, "--from=warm") as job:
+        assert truncating(job, change("u", 2, 1, "south", table=table), change("t", 0, 2, table=table)) == expected
 
 
-@known_issue("tables-704")
-def test_a_truncation_reaches_the_rows_from_before_its_table_was_renamed(tmp_path: Path) -> None:
-    with launch(tmp_path, CODE, ONE_PARTITION) as job:
-        follow(job, change("c", 1, 1, "ann", table="clients"), change("t", 0, 2))
-        expect(name_of(job, 1), None, symptom="ann")
+@pytest.mark.parametrize(("tables", "expected"), [("one", None), ("several", "ann")])
+def test_a_job_that_a_truncation_has_stopped_goes_on_once_it_says_which_tables_its_topic_has(
+    tmp_path: Path, tables: str, expected: str | None
+) -> None:
+    with launch(tmp_path, saying(None), ONE_PARTITION) as job:
+        assert truncating(job, change("c", 1, 1, "ann", table="clients"), change("t", 0, 2)) == 'tables="one"'
+    with launch(tmp_path, saying(tables), ONE_PARTITION) as job:
+        job.await_protection()
+        wait_for(lambda: name_of(job, MARK))
+        assert name_of(job, 1) == expected
 
 
-@known_issue("tables-705")
-def test_a_truncation_reaches_imported_rows(tmp_path: Path) -> None:
-    pd.DataFrame({"key": [1, 2], "name": ["ann", "bob"]}).to_parquet(tmp_path / "rows.parquet")
-    with launch(tmp_path, CODE, ONE_PARTITION, "--import=join=rows.parquet") as job:
-        follow(job, change("u", 2, 1, "bob"), change("t", 0, 2))
-        assert name_of(job, 2) is None
-        expect(name_of(job, 1), None, symptom="ann")
-
-
-@known_issue("tables-706")
 def test_no_table_behind_a_stage_with_state_is_filled_from_a_topic_that_has_lost_its_start(tmp_path: Path) -> None:
     stage = 'table = table.key_by(lambda it: it[0]).process(lambda it, _: it, state=list, name="between")\n'
     code = CODE.replace("def look_up", stage + "def look_up")
@@ -111,11 +129,9 @@ def test_no_table_behind_a_stage_with_state_is_filled_from_a_topic_that_has_lost
         stop(job)
     discards = 'job.discard("table", since=1); job.discard("join", since=1)'
     with launch(tmp_path, code.replace('"customers"', '"customers", version=1') + discards, ONE_PARTITION) as job:
-        why = settled(job)
-        expect("has lost all before offset" in why if why else "started", True, symptom="started")
+        assert "has lost all before offset" in (settled(job) or "started")
 
 
-@known_issue("tables-707")
 def test_a_source_that_is_sent_back_passes_a_deleted_rows_update(tmp_path: Path) -> None:
     early = change("c", 1, 1, "large") | {"timestamp_ms": 1_700_000_000_000}
     code = CODE + 'table.sink("seen")'
@@ -132,26 +148,25 @@ def test_a_source_that_is_sent_back_passes_a_deleted_rows_update(tmp_path: Path)
             has_passed = status.get("protected") and job.tarn("tail", "seen", "--no-follow").count("mark") > 1
             return "passed" if has_passed else None
 
-        expect(wait_for(outcome), "passed", symptom="failed")
+        assert wait_for(outcome) == "passed"
 
 
 class Credit(tarn.Record):
     credit: Decimal | None
 
 
-@known_issue("tables-708")
 def test_a_small_decimal_of_a_wide_row_can_be_set_to_null() -> None:
     changes = [change("c", 1, 1), change("u", 1, 2)]
     # The first is 5. PostgreSQL stores this row in 680 bytes.
     for it, credit in zip(changes, ["RWORgkT0AAA=", None], strict=True):
         it["value"]["after"] = {"credit": credit} | {f"at{n}": "2025-01-01T00:00:00.123456Z" for n in range(80)}
-    with no_failure(symptom="the large column `credit` has become null"):
-        assert rows_of(Credit, "credit numeric(38, 18)", *changes)[-1] == {"credit": None}
+    assert rows_of(Credit, "credit numeric(38, 18)", *changes)[-1] == {"credit": None}
 
 
-@known_issue("tables-709")
 def test_a_listed_column_may_have_been_added_to_a_table_that_is_read_as_dictionaries() -> None:
     changes = [change("c", 1, 1, "ann"), change("u", 1, 2, "ann")]
     changes[1]["value"]["after"]["born"] = 7305
-    with no_failure(symptom="has the listed column `born`"):
-        assert rows_of(dict, "born date", *changes)[-1]["born"] == "1990-01-01"
+    # It could be a misspelling of `id`.
+    with pytest.raises(JobFailed, match="the word `added`"):
+        rows_of(dict, "born date", *changes)
+    assert rows_of(dict, "born date added", *changes)[-1]["born"] == "1990-01-01"
