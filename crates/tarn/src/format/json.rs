@@ -4,7 +4,7 @@
 //! one. And serde ignores a field whose name is spelt in another way, which a backfill's reader takes.
 
 use super::row::{JsonText, fills_nothing, is_spelling_of, meant_by, names_in};
-use serde::de::value::StrDeserializer;
+use serde::de::value::{BorrowedStrDeserializer, StrDeserializer};
 use serde::de::{self, Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
@@ -370,9 +370,20 @@ impl<'de, A: de::MapAccess<'de>> de::MapAccess<'de> for Entries<'_, A> {
     #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
         let Some(JsonText(name)) = self.entries.inner.next_key()? else { return Ok(None) };
-        let field = self.tally.field_of(&name, self.fields, self.given, self.entries.watch);
-        let field = field.ok_or_else(|| de::Error::custom("it must be read again"))?;
-        seed.deserialize(StrDeserializer::new(field)).map(Some)
+        let (fields, given, watch) = (self.fields, self.given, self.entries.watch);
+        let again = || de::Error::custom("it must be read again");
+        // A visitor that was written by hand may ask for a `&str`.
+        let key = match name {
+            Cow::Borrowed(name) => {
+                let field = self.tally.field_of(name, fields, given, watch).ok_or_else(again)?;
+                seed.deserialize(BorrowedStrDeserializer::new(field))
+            }
+            Cow::Owned(name) => {
+                let field = self.tally.field_of(&name, fields, given, watch).ok_or_else(again)?;
+                seed.deserialize(StrDeserializer::new(field))
+            }
+        };
+        key.map(Some)
     }
 
     #[inline]

@@ -2,8 +2,8 @@
 
 use super::{Cell, Misfit, Row, Wanted, fills_nothing, is_spelling_of};
 use crate::Error;
-use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
-use serde::de::{DeserializeOwned, DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
+use serde::de::value::SeqDeserializer;
+use serde::de::{DeserializeOwned, DeserializeSeed, EnumAccess, IntoDeserializer, MapAccess, VariantAccess, Visitor};
 use serde::{Deserializer, forward_to_deserialize_any};
 use std::any::type_name;
 
@@ -206,7 +206,7 @@ impl<'de> Deserializer<'de> for Reader<'_> {
             // Parquet has a column for each variant.
             Cell::Fields(_) => {
                 let rest = row.fields().filter(|field| !field.is_empty());
-                visitor.visit_enum(MapAccessDeserializer::new(Fields { rest, current: None }))
+                visitor.visit_enum(Fields { rest, current: None })
             }
             _ => visitor.visit_enum(row.text()?.as_ref().into_deserializer()),
         })
@@ -237,11 +237,47 @@ impl<'a, 'de, I: Iterator<Item = Row<'a>>> MapAccess<'de> for Fields<'a, I> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Misfit> {
+        self.read_value(|reader| seed.deserialize(reader))
+    }
+}
+
+impl<'a, I> Fields<'a, I> {
+    fn read_value<T>(&self, read: impl FnOnce(Reader<'a>) -> Result<T, Misfit>) -> Result<T, Misfit> {
         let field = self.current.expect("serde asks for a key first");
-        seed.deserialize(Reader(field)).map_err(|misfit| {
+        read(Reader(field)).map_err(|misfit| {
             // A type that is parsed from text, such as a UUID, refuses an empty cell in its own words.
             let empty_cell = misfit.empty_cell.or(field.may_be_null().then(|| field.address()));
             Misfit { empty_cell, ..misfit.within(field.name) }
         })
+    }
+}
+
+impl<'a, 'de, I: Iterator<Item = Row<'a>>> EnumAccess<'de> for Fields<'a, I> {
+    type Error = Misfit;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(mut self, seed: S) -> Result<(S::Value, Self), Misfit> {
+        Ok((self.next_key_seed(seed)?.ok_or_else(|| Misfit::new("it names no variant"))?, self))
+    }
+}
+
+/// Serde's own would read a variant's fields as a map, and so only by their exact names.
+impl<'a, 'de, I: Iterator<Item = Row<'a>>> VariantAccess<'de> for Fields<'a, I> {
+    type Error = Misfit;
+
+    fn unit_variant(mut self) -> Result<(), Misfit> {
+        self.next_value()
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(mut self, seed: S) -> Result<S::Value, Misfit> {
+        self.next_value_seed(seed)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Misfit> {
+        self.read_value(|reader| reader.deserialize_tuple(length, visitor))
+    }
+
+    fn struct_variant<V: Visitor<'de>>(self, names: &'static [&'static str], visitor: V) -> Result<V::Value, Misfit> {
+        self.read_value(|reader| reader.deserialize_struct("", names, visitor))
     }
 }
