@@ -10,4 +10,6 @@ By reading the code, any copier that repeats messages as they were does the same
 
 **Fix.** After a snapshot's row, a change in the same partition is applied whatever its place. If it is a repeat, the later ones are repeated too. The oracle now has such batches.
 
+**A second fix.** That let repeats through after every snapshot, which brought [clients-504](clients-504-a-snapshot-erased-a-place.md) back. Its reproducer and 1 of the oracle's 6,000 histories showed it. Now only a snapshot's row that changes its key's row does so, which takes a hash of each row in untimed sources too.
+
 **Test.** `test_a_batch_that_is_written_twice_…` in `python/tests/test_debezium_tables.py`.

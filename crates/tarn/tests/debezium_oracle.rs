@@ -299,6 +299,8 @@ fn job(mix: Mix) -> Job {
 struct Progress {
     /// For each partition, the offset after the last message of a step that has ended.
     ends: [u64; 3],
+    /// What those were when each message was read, by its partition and offset.
+    ends_before: BTreeMap<(usize, u64), [u64; 3]>,
     gap_ends: [Option<u64>; 3],
 }
 
@@ -317,6 +319,7 @@ fn read(
         }
         for (offset, message) in unread.drain(..random.usize(1..=unread.len().min(20))) {
             run.send_at("in", &message, (partition as u32, offset), *gap_end);
+            progress.ends_before.insert((partition, offset), progress.ends);
             end = offset + 1;
         }
         run.step()?;
@@ -335,7 +338,8 @@ fn is_justified(error: &str, topic: &Topic, mix: Mix, progress: &Progress) -> Op
     let all = || (0..3).flat_map(|at| topic[at].iter().map(move |(offset, it)| (at, *offset, it, value_of(it))));
     let is_of_own_table = |other: &Value| !mix.routed || other["source"]["table"] == value["source"]["table"];
     let has_moved = all().any(|(at, _, other, _)| at != partition && other.key == message.key);
-    let mut truncations = all().filter(|(.., other)| other["op"] == "t");
+    let truncations = || all().filter(|(.., other)| other["op"] == "t");
+    let mut truncations_elsewhere = truncations().filter(|(at, .., other)| *at != partition && is_of_own_table(other));
     Some(if error.contains("REPLICA IDENTITY FULL") {
         let leaves_out = |value: &Value| value["after"]["notes"] == UNCHANGED;
         match error.contains("has moved to another partition") {
@@ -344,17 +348,20 @@ fn is_justified(error: &str, topic: &Topic, mix: Mix, progress: &Progress) -> Op
                 let mut earlier = topic[partition].iter().take(offset).map(|(_, it)| value_of(it));
                 let is_repeat = earlier.any(|it| it["source"] == value["source"] && it["after"] == value["after"]);
                 let is_after_gap = progress.gap_ends[partition].is_some();
-                let is_hidden = is_repeat && mix.has_hidden_repeats() || mix.sent_back && mix.has_places_in_doubt();
+                let may_be_old = mix.sent_back || truncations_elsewhere.next().is_some();
+                let is_hidden = is_repeat && mix.has_hidden_repeats() || may_be_old && mix.has_places_in_doubt();
                 leaves_out(&value) && (has_moved || is_after_gap || is_hidden)
             }
         }
     } else if error.contains("has yet to arrive") {
-        let is_unread = |at, offset| at != partition && offset >= progress.ends[at];
-        value["op"] == "d" && truncations.any(|(at, offset, _, other)| is_unread(at, offset) && is_of_own_table(&other))
+        let mut earlier = topic[partition].iter().take(offset);
+        let (inserted_at, _) = earlier.rfind(|(_, it)| it.key == message.key && value_of(it)["op"] == "c")?;
+        let ends = progress.ends_before.get(&(partition, *inserted_at))?;
+        value["op"] == "d" && truncations_elsewhere.any(|(at, offset, ..)| offset >= ends[at])
     } else {
         let has_other_name =
             all().any(|(.., other)| !other.is_null() && other["source"]["table"] != value["source"]["table"]);
-        error.contains("one_table()") && !mix.says_tables && has_other_name && truncations.next().is_some()
+        error.contains("one_table()") && !mix.says_tables && has_other_name && truncations().next().is_some()
     })
 }
 

@@ -285,6 +285,14 @@ fn a_batch_that_is_written_twice_leaves_no_snapshots_row_in_place_of_a_later_cha
 }
 
 #[test]
+fn a_snapshots_row_that_changes_nothing_lets_no_repeat_through() {
+    let write = |op, lsn, v: &str| of_postgres(op, lsn, json!({"v": v}), Value::Null);
+    let changes = [write("c", 1, "open"), write("u", 20, "blocked")];
+    let messages = [&changes[..], &[write("r", 30, "blocked")], &changes].concat();
+    assert_eq!(values::<String>("", messages).unwrap(), ["open", "blocked", "blocked"]);
+}
+
+#[test]
 fn a_null_in_place_of_a_large_list_that_has_no_placeholder_is_in_doubt() {
     let nulled = |list: Value, more| {
         let messages =

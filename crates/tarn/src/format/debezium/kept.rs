@@ -62,7 +62,7 @@ pub(super) struct Dropped {
     pub is_deletion: bool,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct KeptRow {
     /// See [`Filled::large`](super::columns::Filled::large).
     pub large: Bytes,
@@ -72,8 +72,10 @@ pub(super) struct KeptRow {
     pub lender: Option<(u32, Option<Place>)>,
     /// The time of the commit in which it was inserted, if the key had a row then.
     pub doubled_us: Option<u64>,
-    /// A hash of its columns, if the source is timed and the job could read them.
+    /// A hash of its columns, if the job could read them.
     pub digest: Option<u64>,
+    /// Whether it is a snapshot's, and differs from what the change at the key's place had left.
+    pub may_be_stale: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -147,7 +149,7 @@ impl Position {
             None => Origin::Export,
         };
         let last = Applied { origin, partition, offset: None, written_us: time_us, spelling: Spelling::default() };
-        let row = large.map(|large| KeptRow { large, table: None, lender: None, doubled_us: None, digest: None });
+        let row = large.map(|large| KeptRow { large, ..KeptRow::default() });
         Known { row, place, time_us, last: Some(last), ..Known::default() }
     }
 }

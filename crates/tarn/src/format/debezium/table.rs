@@ -100,7 +100,9 @@ impl Known {
                 }),
                 Action::Write(_, Operation::Insert, _) if is_tied && self.row.is_none() => false,
                 // A batch that is written twice repeats a snapshot's row too, and only the changes after it put that right.
-                _ if self.last.is_some_and(|last| last.origin == Origin::Snapshot && last.partition == partition) => {
+                _ if self.row.as_ref().is_some_and(|row| row.may_be_stale)
+                    && self.last.is_some_and(|last| last.partition == partition) =>
+                {
                     false
                 }
                 _ => places.is_some_and(|(own, last)| own.is_through(last)),
@@ -255,10 +257,11 @@ impl<R: DebeziumRows> Table<R> {
         let Arrival { partition, offset, written_us, spelling, .. } = event.arrival;
         let (row, value) = match &event.action {
             Action::Write(_, operation, columns) => {
-                let (row, value) = self.write(event, *operation, postcard::from_bytes(columns)?, known, keys)?;
+                let (mut row, value) = self.write(event, *operation, postcard::from_bytes(columns)?, known, keys)?;
+                let same = known.row.as_ref().filter(|it| it.digest.is_some() && it.digest == row.digest);
+                row.may_be_stale = *operation == Operation::Snapshot && same.is_none_or(|it| it.may_be_stale);
                 // An incremental snapshot's time is after commits that are still to come, which must not seem to be later.
-                let is_unchanged = row.digest.is_some() && known.row.as_ref().is_some_and(|it| it.digest == row.digest);
-                let is_version = event.moves_watermark || !is_unchanged;
+                let is_version = !self.is_timed || event.moves_watermark || same.is_none();
                 (Some(row), is_version.then_some(value))
             }
             Action::Unreadable(_, reason) => (None, Some(Err(reason.clone()))),
@@ -298,7 +301,7 @@ impl<R: DebeziumRows> Table<R> {
     ) -> Result<(KeptRow, Value<R>), Error> {
         let filled =
             columns.fill(if operation == Operation::Update { known.row_before(event) } else { Earlier::Unknown })?;
-        let mut row = KeptRow { large: filled.large, table: event.table, lender: None, doubled_us: None, digest: None };
+        let mut row = KeptRow { large: filled.large, table: event.table, ..KeptRow::default() };
         if operation == Operation::Insert && known.is_doubled_by(event) {
             row.doubled_us = Some(event.time_us);
         }
@@ -311,7 +314,7 @@ impl<R: DebeziumRows> Table<R> {
             }
         }
         let value = self.rows.value(Row::new(&filled.row, &Conventions::default()));
-        if self.is_timed && value.is_ok() {
+        if value.is_ok() {
             row.digest = Some(xxh3_64(&postcard::to_stdvec(&filled.row)?));
         }
         let explain = |error: Error| {
