@@ -905,4 +905,5 @@ So it is less strict in that case. A second reader objected to a first form, whi
 | The Debezium oracle | It also repeats batches with a snapshot's rows, renames tables and sends the source back. A stop must name a message that has the manual's reason for it, and a tenth of the histories may stop, where a fifth could. A job that does not say which tables its topic has may stop at a truncation | Stricter, but for the last, which is [the new rule](routed-topics.md) |
 | `test_saved_debezium.py` | Its job says `tables="one"`. The fixture and the assertions are the same | Its topic is called `in` and its table `customers`, so the truncation of format 28's rows now asks |
 | The expected failures of tables-703, 704 and 709 | They ask for a stop that names the option, and for the right table with it | They had asked for opposite results from messages that look alike |
+| The expected failures of clients-801 to 807 | They are plain tests in `test_debezium_rows.py`. That of 803 asks for the stop, and that of 806 tries four names | Mended |
 | `a_reject_is_whole_or_else_marked_…` and `test_a_large_reject_is_cut_and_marked` | Replaced by a test in `format/rejected.rs` with the same messages and four limits, and by `test_rejects.py` on Kafka | They pinned the cut at 1,000,000 bytes, in a `TestRun` whose streams take any size |

@@ -1,7 +1,5 @@
 # clients-801: after a snapshot, Kafka Connect's repeats take rows back again
 
-This bug is open.
-
 **Found by** a test with the real connector, PostgreSQL and Kafka, at ab14c33d.
 
 **Showed.** A customer was inserted and then blocked, and an incremental snapshot was taken. Kafka Connect was killed before it had stored its offset, and repeated all of that.
@@ -11,6 +9,8 @@ With messages that were made by hand, the job also stopped, at the repeat of an 
 
 **Cause.** The fix of [tables-701](tables-701-a-retried-batch-took-a-row-back.md) has `Known::outdates` in `format/debezium/table.rs` apply any change that follows a snapshot's row in its partition. That change becomes the key's place, so every later repeat is applied too.
 
-**Likely fix.** Set the place aside only if the snapshot's row may be an old copy, which it can be only if it has changed the key's row. That needs a digest in untimed sources too. Run `debezium_oracle.rs` with it, and have that repeat snapshots' rows too.
+**Fix.** The place is set aside only if the snapshot's row has changed its key's row, as an old copy would. The oracle, which now repeats snapshots' rows, had found it too.
 
-**Test.** `test_a_repeat_after_a_snapshot_…` in `python/tests/test_known_issues_clients_8.py`, which is expected to fail.
+**Test.** `test_a_repeat_after_a_snapshot_…` in `python/tests/test_debezium_rows.py`.
+
+**Cost.** A hash of each row, in untimed sources too. Its time was not measured.

@@ -10,6 +10,6 @@ The job's row had `None` for the array, with no warning. With `REPLICA IDENTITY 
 **Cause.** PostgreSQL turns that update into an insert, and leaves out its unchanged large columns. The fix of [tables-702](tables-702-a-placeholder-in-an-insert.md) looks for placeholders there, but Debezium writes a null for [some types](clients-502-a-large-array-became-null.md).
 The message is the same as that of an insert with a true null, and the job has no earlier row.
 
-**Likely fix.** Have the manual ask for `REPLICA IDENTITY FULL` wherever a publication has a filter.
+**No fix is possible** in the job. To stop at each insert with a null array would refuse most tables that have one. The manual now asks for `REPLICA IDENTITY FULL` wherever a publication has a filter.
 
 **Test.** None yet. No rule can tell the two messages apart, so only the steps above show it.

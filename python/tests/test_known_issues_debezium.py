@@ -6,6 +6,7 @@ from pathlib import Path
 import known_issues
 import pandas as pd
 import tarn
+import test_debezium_rows as rows
 import test_debezium_tables as by_hand
 from known_issues import expect, known_issue, running
 from support import wait_for
@@ -47,3 +48,20 @@ def test_a_truncation_reaches_the_rows_of_a_renamed_table_that_shares_its_topic(
         for it in by_hand.change("c", 1, 1, "ann", table="clients"), by_hand.change("t", 0, 2):
             run.send_message("in", json.dumps(it["value"]).encode(), key=it.get("key"))
         expect(run.take("out")[-1], [1, None], symptom=[1, {"name": "ann"}])
+
+
+@known_issue("clients-802")
+def test_a_blocking_snapshot_releases_no_record_before_the_commits_that_it_has_passed() -> None:
+    job = tarn.Job("customers")
+    table = job.source("in", tarn.Debezium(int, rows.Customer, columns=""), time="time_us", lag=5)
+    payments = job.source("payments", rows.Payment, time="at_us", lag=0).key_by("customer")
+    checked, _ = payments.join_as_of(table, rows.is_blocked, history=0, name="check")
+    checked.sink("out")
+    with running(job) as run:
+        run.send("payments", *({"customer": 1, "at_us": rows.START_US + second * 10**6} for second in [3, 200]))
+        rows.send(run, "c", 1, blocked=False)
+        rows.send(run, "r", 60, blocked=True)
+        early = run.take("out")
+        rows.send(run, "u", 2, blocked=True)
+        rows.send(run, "c", 100, {"id": 2}, blocked=False)
+        expect(early + run.take("out"), [True], symptom=[False])

@@ -429,8 +429,32 @@ fn an_update_at_an_earlier_offset_is_passed_over_only_if_it_is_old_and_lacks_its
     Ok(())
 }
 
+#[test]
+fn a_commit_behind_a_snapshot_holds_from_its_own_time_and_in_place_of_the_snapshots_row() -> Outcome {
+    let job = Job::new("test");
+    job.timed_debezium_source::<u8, Row>("table", "in", bare(), Watermarks::lagging(Duration::ZERO)).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    let row = change("r", Some(1), 30, json!({"level": 6, "notes": ""}));
+    feed(&mut run, [write(1, 3, ""), row, write(1, 6, ""), change("t", None, 9, Value::Null), write(1, 60, "")])?;
+    let versions = take::<Change<u8, Row>>(&mut run, "out").into_iter();
+    let versions = Vec::from_iter(versions.map(|it| (it.time_us - START_US, it.value.map(|row| row.level))));
+    assert_eq!(
+        versions,
+        [(1, Some(3)), (10, Some(6)), (2, Some(6)), (10, Some(6)), (3, None), (10, None), (20, Some(60))]
+    );
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
+
+    /// clients-807
+    #[test]
+    #[should_panic(expected = "the job has stopped")]
+    fn a_null_of_json_fills_an_optional_list() {
+        let insert = of_postgres("c", 1, json!({"v": "null"}), Value::Null);
+        assert_eq!(values::<Option<Vec<u8>>>("v jsonb", [insert]).expect("the job has stopped"), [None]);
+    }
 
     #[test]
     #[should_panic(expected = "the old text has stayed")]

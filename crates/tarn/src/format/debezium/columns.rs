@@ -2,9 +2,10 @@
 //!
 //! A value comes from the message, or from the row that is known to be the one before. Otherwise it cannot be read.
 
+use super::kept::KeptRow;
 use super::types::{Type, is_placeholder};
 use crate::Error;
-use crate::format::row::{Cell, Field, is_spelling_of};
+use crate::format::row::{Cell, Field, meant_by};
 use bumpalo::Bump;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use std::borrow::Cow;
 
 /// PostgreSQL moves a row's largest values out of line until it is no larger than this, and logs those only if they change.
 const TOAST_ROW_BYTES: usize = 2032;
+const ROW_HEADER_BYTES: usize = 24;
 /// It never moves one that would fit in the place of its pointer.
 const TOAST_POINTER_BYTES: usize = 24;
 
@@ -20,8 +22,10 @@ const TOAST_POINTER_BYTES: usize = 24;
 pub(super) struct Columns<'a> {
     #[serde(borrow)]
     given: Vec<(Cow<'a, str>, Given<'a>)>,
-    /// Roughly, the size of each of the row's values, wanted or not. It is empty unless one is a [`Given::Null`].
-    sizes: Vec<usize>,
+    /// See [`Filled::least_moved_bytes`].
+    least_moved_bytes: Option<usize>,
+    /// The same for a value in the place of one of its nulls. An export and format 28 do not show a row's whole size.
+    least_missing_bytes: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,13 +50,13 @@ pub(super) enum Omissions {
     PlaceholdersAndNulls,
 }
 
-/// A key's last row, as [`Filled::large`] had it.
+/// A key's last row.
 #[derive(Clone, Copy)]
 pub(super) enum Earlier<'a> {
     Unknown,
-    Last(&'a [u8]),
+    Last(&'a KeptRow),
     /// Compaction may have removed a later one unread.
-    BeforeGap(&'a [u8]),
+    BeforeGap(&'a KeptRow),
 }
 
 pub(super) struct Filled<'a> {
@@ -60,6 +64,8 @@ pub(super) struct Filled<'a> {
     pub row: Cell<'a>,
     /// Those of its columns that Debezium might leave out of the next change, as an encoded list of fields.
     pub large: Bytes,
+    /// No smaller value can have been moved out of line for this row. One that has been stays there if its row shrinks.
+    pub least_moved_bytes: Option<usize>,
     /// Whether any value is from the earlier row.
     pub is_borrowed: bool,
     /// Why a column is in doubt, if one is.
@@ -77,7 +83,8 @@ impl<'a> Columns<'a> {
     ) -> Columns<'a> {
         let may_be_null = omissions == Omissions::PlaceholdersAndNulls;
         let has_null = may_be_null && after.iter().any(|it| it.1 == Cell::Null && type_of(&it.0).is_some());
-        let sizes = if has_null { after.iter().map(|it| size_of(&it.1)).collect() } else { Vec::new() };
+        let least_missing_bytes = if has_null { least_moved_bytes(&after, true) } else { None };
+        let least_moved_bytes = least_moved_bytes(&after, false);
         let read = |Field(name, cell): Field<'a>| {
             let (kind, before) = (type_of(&name)?, || before.iter().find(|it| it.0 == name).map(|it| &it.1));
             let given = match cell {
@@ -92,18 +99,29 @@ impl<'a> Columns<'a> {
             };
             Some((name, given))
         };
-        Columns { given: after.into_iter().filter_map(read).collect(), sizes }
+        Columns { given: after.into_iter().filter_map(read).collect(), least_moved_bytes, least_missing_bytes }
     }
 
     pub fn fill(self, earlier: Earlier<'a>) -> Result<Filled<'a>, Error> {
-        let last_row: Vec<Field<'a>> = match earlier {
-            Earlier::Last(large) | Earlier::BeforeGap(large) if self.needs_last_row() => postcard::from_bytes(large)?,
-            _ => Vec::new(),
+        let (last_row, last_moved_bytes): (Vec<Field<'a>>, _) = match earlier {
+            Earlier::Last(row) | Earlier::BeforeGap(row) if self.needs_last_row() => (
+                postcard::from_bytes(&row.large)?,
+                row.least_moved_bytes.into_iter().chain(self.least_missing_bytes).min(),
+            ),
+            _ => (Vec::new(), None),
+        };
+        // An export may have spelt a name in another way, and a table may have two columns whose names are so alike.
+        let names =
+            if last_row.is_empty() { Vec::new() } else { Vec::from_iter(self.given.iter().map(|it| it.0.clone())) };
+        let is_meant = |last: &str, name: &str| {
+            meant_by(last, names.iter().map(|it| &**it), last_row.iter().map(|it| &*it.0)) == Some(name)
         };
         let (mut row, mut still_in_doubt) = (Vec::with_capacity(self.given.len()), Vec::new());
         let (mut is_borrowed, mut doubt) = (false, None);
         for (name, given) in self.given {
-            let last = || last_row.iter().find(|it| is_spelling_of(&it.0, &name));
+            let last = || {
+                last_row.iter().find(|it| it.0 == name).or_else(|| last_row.iter().find(|it| is_meant(&it.0, &name)))
+            };
             let cell = match given {
                 Given::Value(cell) => Ok(cell),
                 Given::Placeholder { literal, before } => match (earlier, last().map(|it| &it.1)) {
@@ -124,7 +142,7 @@ impl<'a> Columns<'a> {
                 Given::Null { has_no_placeholder } => match last() {
                     Some(last)
                         if (has_no_placeholder || is_list_with_no_placeholder(&last.1))
-                            && may_be_out_of_line(&last.1, &self.sizes) =>
+                            && last_moved_bytes.is_some_and(|least| stored_size(&last.1) >= least) =>
                     {
                         still_in_doubt.push(last);
                         Err(format!(
@@ -141,8 +159,16 @@ impl<'a> Columns<'a> {
             });
             row.push(Field(name, cell));
         }
+        let still_moved_bytes = last_moved_bytes.filter(|_| !still_in_doubt.is_empty());
+        let least_moved_bytes = self.least_moved_bytes.into_iter().chain(still_moved_bytes).min();
         let large = Vec::from_iter(row.iter().filter(|it| is_kept(&it.1)).chain(still_in_doubt));
-        Ok(Filled { large: postcard::to_stdvec(&large)?.into(), row: Cell::Fields(row), is_borrowed, doubt })
+        Ok(Filled {
+            large: postcard::to_stdvec(&large)?.into(),
+            row: Cell::Fields(row),
+            least_moved_bytes,
+            is_borrowed,
+            doubt,
+        })
     }
 
     fn needs_last_row(&self) -> bool {
@@ -165,10 +191,24 @@ fn is_list_with_no_placeholder(cell: &Cell<'_>) -> bool {
     matches!(cell, Cell::List(items) if items.iter().any(has_none))
 }
 
-/// By the time that a value is moved, all larger ones have been.
-fn may_be_out_of_line(cell: &Cell<'_>, sizes_of_row: &[usize]) -> bool {
-    let size = size_of_decimal(cell).unwrap_or_else(|| size_of(cell));
-    size > TOAST_POINTER_BYTES && size + sizes_of_row.iter().map(|it| size.min(*it)).sum::<usize>() > TOAST_ROW_BYTES
+/// By the time that a value is moved, all larger ones have been, and none of those is larger than it any more.
+fn least_moved_bytes(row: &[Field<'_>], lacks_it: bool) -> Option<usize> {
+    let is_too_large = |most: usize| {
+        ROW_HEADER_BYTES + most * usize::from(lacks_it) + row.iter().map(|it| size_of(&it.1).min(most)).sum::<usize>()
+            > TOAST_ROW_BYTES
+    };
+    let (mut low, mut high) = (TOAST_POINTER_BYTES + 1, TOAST_ROW_BYTES);
+    is_too_large(high).then(|| {
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) = if is_too_large(middle) { (low, middle) } else { (middle + 1, high) };
+        }
+        low
+    })
+}
+
+fn stored_size(cell: &Cell<'_>) -> usize {
+    size_of_decimal(cell).unwrap_or_else(|| size_of(cell))
 }
 
 /// What PostgreSQL stores of a value with no placeholder, if that is a decimal: a header, and two bytes for each four digits

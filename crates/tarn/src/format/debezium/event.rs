@@ -6,7 +6,7 @@ use super::converter::{Converter, Part};
 use super::shape::Shape;
 use super::types::{Type, integer_of};
 use super::{Debezium, DebeziumRows};
-use crate::format::row::{Cell, Conventions, Field, Misfit, is_spelling_of};
+use crate::format::row::{Asked, Cell, Conventions, Field, Misfit, is_spelling_of};
 use crate::format::{Decode, Message, Row, Schemas};
 use crate::interpreter::fail_job;
 use crate::operators::stamps::{Spelling, Stamp};
@@ -187,8 +187,12 @@ impl<R: DebeziumRows> Events<R> {
     fn key_in(&self, columns: &Cell<'_>) -> Result<R::Key, Error> {
         let (conventions, mut key) = (Conventions::default(), None);
         let row = Row::new(columns, &conventions);
-        let asked = row.fields_asked(|row| key = Some(self.rows.key(row)));
+        let ((), Asked { fields: asked, seeks_value, .. }) = row.noting_names(|row| key = Some(self.rows.key(row)));
         let key = key.expect("it has been read")?;
+        // A file's column `value` may stand for its whole row, and `key` and `timestamp` are no part of that.
+        if asked.is_empty() && seeks_value && row.fields().nth(1).is_some() {
+            return Err("it has several columns, but the job's key is a single value; make that a tuple".into());
+        }
         match row.fields().find(|it| !asked.is_empty() && !asked.iter().any(|name| is_spelling_of(name, it.name()))) {
             Some(left) => Err(format!("it has the column `{}` too, which the job's key lacks", left.name()).into()),
             None => Ok(key),

@@ -46,6 +46,8 @@ pub(super) struct Known {
     pub place: Option<Place>,
     /// That of its last version. No later one may seem to be earlier.
     pub time_us: u64,
+    /// The same without the snapshots' rows, which may be ahead of commits that are still to come.
+    pub commit_us: u64,
     /// The last message that was applied.
     pub last: Option<Applied>,
     /// It decides between partitions.
@@ -66,6 +68,8 @@ pub(super) struct Dropped {
 pub(super) struct KeptRow {
     /// See [`Filled::large`](super::columns::Filled::large).
     pub large: Bytes,
+    /// See [`Filled::least_moved_bytes`](super::columns::Filled::least_moved_bytes).
+    pub least_moved_bytes: Option<usize>,
     /// An export does not say, and nor did format 28.
     pub table: Option<u64>,
     /// If a column was filled in from a row in another partition: that partition, and that row's place.
@@ -150,7 +154,7 @@ impl Position {
         };
         let last = Applied { origin, partition, offset: None, written_us: time_us, spelling: Spelling::default() };
         let row = large.map(|large| KeptRow { large, ..KeptRow::default() });
-        Known { row, place, time_us, last: Some(last), ..Known::default() }
+        Known { row, place, time_us, commit_us: time_us, last: Some(last), ..Known::default() }
     }
 }
 

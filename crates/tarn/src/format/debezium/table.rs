@@ -116,11 +116,7 @@ impl Known {
             Origin::Export => self.time_us >= event.time_us,
             _ => last.partition == event.arrival.partition && last.offset >= Some(end),
         };
-        if event.arrival.gap_end.is_none_or(is_after_gap) {
-            Earlier::Last(&row.large)
-        } else {
-            Earlier::BeforeGap(&row.large)
-        }
+        if event.arrival.gap_end.is_none_or(is_after_gap) { Earlier::Last(row) } else { Earlier::BeforeGap(row) }
     }
 
     /// Whether PostgreSQL surely still had its row when it made this insert.
@@ -198,15 +194,27 @@ impl<R: DebeziumRows> Table<R> {
             return Ok(Vec::new());
         };
         keys.put(key, home, &known);
-        let change = |value| Outcome::Change(Change { key: key.clone(), value, time_us: known.time_us });
-        Ok(match value {
-            None => Vec::new(),
-            Some(Ok(value)) => vec![change(value)],
-            Some(Err(reason)) => {
-                let Arrival { partition, offset, .. } = arrival;
-                vec![change(None), Outcome::Unreadable { stream: self.stream.clone(), partition, offset, reason }]
-            }
-        })
+        let Some(value) = value else { return Ok(Vec::new()) };
+        let (value, reason) = value.map_or_else(|reason| (None, Some(reason)), |value| (value, None));
+        let Arrival { partition, offset, .. } = arrival;
+        let letter =
+            reason.map(|reason| Outcome::Unreadable { stream: self.stream.clone(), partition, offset, reason });
+        Ok(self.versions(key.clone(), value, &known).chain(letter).collect())
+    }
+
+    /// A commit that a snapshot has passed holds from its own time. It takes the place of the snapshot's row too, which may have
+    /// been read before that commit.
+    fn versions(
+        &self,
+        key: R::Key,
+        value: Option<R::Value>,
+        known: &Known,
+    ) -> impl Iterator<Item = Outcome<R::Key, R::Value>> + use<R> {
+        let is_passed = self.is_timed
+            && known.commit_us < known.time_us
+            && known.last.is_some_and(|it| it.origin != Origin::Snapshot);
+        let own = is_passed.then(|| Change { key: key.clone(), value: value.clone(), time_us: known.commit_us });
+        own.into_iter().chain([Change { key, value, time_us: known.time_us }]).map(Outcome::Change)
     }
 
     fn is_old(&self, event: &Event<R::Key>, known: &Known, keys: &mut Keys<'_, '_, R::Key>) -> bool {
@@ -283,6 +291,9 @@ impl<R: DebeziumRows> Table<R> {
         }
         if value.is_some() {
             known.time_us = known.time_us.max(event.time_us);
+            if origin != Origin::Snapshot {
+                known.commit_us = known.commit_us.max(event.time_us);
+            }
         }
         let offset = (origin != Origin::Export).then_some(offset);
         known.dropped = known.dropped.map(|it| Dropped { is_deletion: false, ..it });
@@ -301,7 +312,12 @@ impl<R: DebeziumRows> Table<R> {
     ) -> Result<(KeptRow, Value<R>), Error> {
         let filled =
             columns.fill(if operation == Operation::Update { known.row_before(event) } else { Earlier::Unknown })?;
-        let mut row = KeptRow { large: filled.large, table: event.table, ..KeptRow::default() };
+        let mut row = KeptRow {
+            large: filled.large,
+            least_moved_bytes: filled.least_moved_bytes,
+            table: event.table,
+            ..KeptRow::default()
+        };
         if operation == Operation::Insert && known.is_doubled_by(event) {
             row.doubled_us = Some(event.time_us);
         }
@@ -356,26 +372,22 @@ impl<R: DebeziumRows> Table<R> {
             expect_order(&known);
             let table = known.row.as_ref().and_then(|row| row.table);
             if !truncation.spares(&known, event.is_counted) && self.is_one_table(table, event.table, event) {
-                gone.push((key, home, known.time_us));
+                gone.push((key, home, [known.time_us, known.commit_us]));
             }
         });
-        let delete = |(key, home, last_us): (R::Key, _, u64)| {
-            let time_us = last_us.max(truncation.time_us);
+        let delete = |(key, home, times_us): (R::Key, _, [u64; 2])| {
+            let [time_us, commit_us] = times_us.map(|it| it.max(truncation.time_us));
+            let last =
+                Applied { origin: Origin::Other, partition, offset: None, written_us, spelling: Default::default() };
+            let known = Known { time_us, commit_us, last: Some(last), ..Known::default() };
             // The key's next version must not seem to be earlier than this deletion, nor be taken for the export's.
             if time_us > truncation.time_us || event.is_counted {
-                let last = Applied {
-                    origin: Origin::Other,
-                    partition,
-                    offset: None,
-                    written_us,
-                    spelling: Default::default(),
-                };
-                keys.put(&key, Some(home), &Known { time_us, last: Some(last), ..Known::default() });
+                keys.put(&key, Some(home), &known);
             } else {
                 keys.remove(&key, home);
             }
-            Outcome::Change(Change { key, value: None, time_us })
+            self.versions(key, None, &known)
         };
-        gone.into_iter().map(delete).collect()
+        gone.into_iter().flat_map(delete).collect()
     }
 }

@@ -21,13 +21,13 @@ pub enum Columns {
 
 /// The names that a format has looked for in a row.
 #[derive(Default)]
-pub(super) struct Asked {
+pub(in crate::format) struct Asked {
     /// Those of the record's fields.
     pub fields: BTreeSet<String>,
     /// Any others, such as `key`.
     pub columns: Vec<String>,
     /// Whether a column `value` could stand for the whole record.
-    seeks_value: bool,
+    pub seeks_value: bool,
     /// Whether it has.
     takes_value: bool,
 }
@@ -68,7 +68,7 @@ impl Row<'_> {
     }
 
     /// What `read` gives, and the names that it has looked for in this row.
-    pub(super) fn noting_names<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, Asked) {
+    pub(in crate::format) fn noting_names<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, Asked) {
         let asked = Mutex::default();
         let outcome = read(Row { asked: Some(&asked), ..self });
         (outcome, asked.into_inner().expect("nothing panics while it is locked"))

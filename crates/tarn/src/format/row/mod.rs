@@ -19,6 +19,7 @@ pub use cell::{Cell, Field, NULL_MARKERS};
 pub use names::{fills_nothing, is_spelling_of, meant_by};
 pub use wanted::Wanted;
 
+pub(super) use binding::Asked;
 pub(super) use cell::JsonText;
 pub(super) use respelling::names_in;
 

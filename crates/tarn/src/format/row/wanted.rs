@@ -88,6 +88,7 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
         Wanted::Optional(inner) => {
             let is_null = match if let Wanted::OrAsWritten(inner) = &**inner { &**inner } else { &**inner } {
                 Wanted::Text | Wanted::Bytes | Wanted::Any => false,
+                _ if matches!(row.cell, Cell::Json(text) if text.trim() == "null") => true,
                 Wanted::Symbol(words) => row.is_null_among(words),
                 _ => row.may_be_null(),
             };
