@@ -1,8 +1,9 @@
 //! Reading a row as a Rust type.
 
-use super::{Cell, Misfit, Row, Wanted};
-use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
-use serde::de::{DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
+use super::{Cell, Misfit, Row, Wanted, fills_nothing, is_spelling_of};
+use crate::Error;
+use serde::de::value::SeqDeserializer;
+use serde::de::{DeserializeOwned, DeserializeSeed, EnumAccess, IntoDeserializer, MapAccess, VariantAccess, Visitor};
 use serde::{Deserializer, forward_to_deserialize_any};
 use std::any::type_name;
 
@@ -11,6 +12,47 @@ pub(super) struct Reader<'a>(pub Row<'a>);
 struct Fields<'a, I> {
     rest: I,
     current: Option<Row<'a>>,
+}
+
+impl Row<'_> {
+    /// Like [`parse`](Self::parse), and refuses a row that has only fields which the record lacks, unless it is a table's.
+    pub(crate) fn parse_record<T: DeserializeOwned>(self) -> Result<T, Error> {
+        let (record, mut wanted) = (self.parse()?, &[][..]);
+        let _ = T::deserialize(FieldNames(&mut wanted));
+        let given = self.fields().map(Row::name);
+        let is_sound = |name: &str| name == "key" || wanted.iter().any(|it| is_spelling_of(it, name));
+        let is_whole_row = self.name.is_empty() && self.key_columns().is_empty() && !wanted.is_empty();
+        if is_whole_row && !given.clone().any(is_sound) && !given.clone().all(|name| self.is_metadata(name)) {
+            return Err(fills_nothing(wanted, &Vec::from_iter(given)).into());
+        }
+        Ok(record)
+    }
+}
+
+/// It only notes which fields a struct has.
+struct FieldNames<'a>(&'a mut &'static [&'static str]);
+
+impl<'de> Deserializer<'de> for FieldNames<'_> {
+    type Error = Misfit;
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Misfit> {
+        Err(Misfit::new(""))
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Misfit> {
+        *self.0 = names;
+        self.deserialize_any(visitor)
+    }
+
+    forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit unit_struct
+        newtype_struct seq tuple tuple_struct map enum identifier ignored_any
+    }
 }
 
 macro_rules! integers {
@@ -164,7 +206,7 @@ impl<'de> Deserializer<'de> for Reader<'_> {
             // Parquet has a column for each variant.
             Cell::Fields(_) => {
                 let rest = row.fields().filter(|field| !field.is_empty());
-                visitor.visit_enum(MapAccessDeserializer::new(Fields { rest, current: None }))
+                visitor.visit_enum(Fields { rest, current: None })
             }
             _ => visitor.visit_enum(row.text()?.as_ref().into_deserializer()),
         })
@@ -195,11 +237,47 @@ impl<'a, 'de, I: Iterator<Item = Row<'a>>> MapAccess<'de> for Fields<'a, I> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Misfit> {
+        self.read_value(|reader| seed.deserialize(reader))
+    }
+}
+
+impl<'a, I> Fields<'a, I> {
+    fn read_value<T>(&self, read: impl FnOnce(Reader<'a>) -> Result<T, Misfit>) -> Result<T, Misfit> {
         let field = self.current.expect("serde asks for a key first");
-        seed.deserialize(Reader(field)).map_err(|misfit| {
+        read(Reader(field)).map_err(|misfit| {
             // A type that is parsed from text, such as a UUID, refuses an empty cell in its own words.
             let empty_cell = misfit.empty_cell.or(field.may_be_null().then(|| field.address()));
             Misfit { empty_cell, ..misfit.within(field.name) }
         })
+    }
+}
+
+impl<'a, 'de, I: Iterator<Item = Row<'a>>> EnumAccess<'de> for Fields<'a, I> {
+    type Error = Misfit;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(mut self, seed: S) -> Result<(S::Value, Self), Misfit> {
+        Ok((self.next_key_seed(seed)?.ok_or_else(|| Misfit::new("it names no variant"))?, self))
+    }
+}
+
+/// Serde's own would read a variant's fields as a map, and so only by their exact names.
+impl<'a, 'de, I: Iterator<Item = Row<'a>>> VariantAccess<'de> for Fields<'a, I> {
+    type Error = Misfit;
+
+    fn unit_variant(mut self) -> Result<(), Misfit> {
+        self.next_value()
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(mut self, seed: S) -> Result<S::Value, Misfit> {
+        self.next_value_seed(seed)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Misfit> {
+        self.read_value(|reader| reader.deserialize_tuple(length, visitor))
+    }
+
+    fn struct_variant<V: Visitor<'de>>(self, names: &'static [&'static str], visitor: V) -> Result<V::Value, Misfit> {
+        self.read_value(|reader| reader.deserialize_struct("", names, visitor))
     }
 }
