@@ -11,24 +11,27 @@ use std::ops::Range;
 /// How far a task had come on each of its channels when it made its part of a checkpoint.
 pub struct Traffic {
     taken: Vec<u64>,
+    /// The producers whose next frame it had read in part. It may be done with some of that one's records too.
+    begun: Vec<TaskId>,
     /// The frames of each tail, the last of which may be a sink's.
     held: Vec<Range<u64>>,
 }
 
 impl Traffic {
-    /// Leaves the frames themselves behind.
-    pub fn of_part(part: &[u8]) -> Result<Traffic, String> {
+    /// Leaves the frames themselves behind. Only the task's own meta says which it has `begun`.
+    pub fn of_part(part: &[u8], begun: Vec<TaskId>) -> Result<Traffic, String> {
         let Cut { taken, tails, .. }: Cut = Cut::decode(part)?;
-        Ok(Traffic { taken, held: tails.iter().map(|tail| tail.first..tail.end).collect() })
+        Ok(Traffic { taken, begun, held: tails.iter().map(|tail| tail.first..tail.end).collect() })
     }
 
-    /// A task whose `later` part holds a frame that had been taken, or given to a sink, by the `earlier` checkpoint.
+    /// A task whose `later` part holds a frame that had been taken or begun, or given to a sink, by the `earlier` checkpoint.
     /// Both have every task, in order.
     pub fn find_old_frames(topology: &Topology, earlier: &[Traffic], later: &[Traffic]) -> Option<TaskId> {
         let mut taken = BTreeMap::new();
         for (consumer, traffic) in topology.tasks().zip(earlier) {
-            let channels = topology.producers(consumer).into_iter().map(|producer| (producer, consumer));
-            taken.extend(channels.zip(traffic.taken.iter().copied()));
+            for (producer, count) in topology.producers(consumer).into_iter().zip(&traffic.taken) {
+                taken.insert((producer, consumer), count + u64::from(traffic.begun.contains(&producer)));
+            }
         }
         topology.tasks().find(|&task| {
             let consumers = topology.consumers(task);

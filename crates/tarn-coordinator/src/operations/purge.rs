@@ -14,7 +14,8 @@ use std::time::Duration;
 use tarn_connectors::LedgerMark;
 use tarn_connectors::retry::persist;
 use tarn_plan::edit::{Errand, Leftovers};
-use tarn_protocol::{Epoch, Tick, Traffic, WorkerId};
+use tarn_plan::task_meta::TaskMeta;
+use tarn_protocol::{Epoch, Tick, Traffic, WorkerId, meta_of_part};
 use tarn_runtime::disks::{Disk, Disks, Place};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,6 +28,11 @@ const PAUSE_DIVISOR: u32 = 10;
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 const NAMES_TOLD: usize = 5;
 const PARTS_AT_ONCE: usize = 16;
+
+fn traffic_of(part: &[u8]) -> Result<Traffic, String> {
+    let meta: TaskMeta = postcard::from_bytes(&meta_of_part(part)?).map_err(|error| error.to_string())?;
+    Traffic::of_part(part, meta.begun.into_keys().collect())
+}
 
 impl Course {
     /// Gives the disks that it could not reach, but for those of the workers that are called `wiped`.
@@ -72,7 +78,7 @@ impl Course {
             let checkpoint = record.progress.checkpoint;
             let read = |task| async move {
                 let part = stores.of(task).meta(task, checkpoint).await.map_err(|error| error.to_string())?;
-                aside(move || Traffic::of_part(&part)).await
+                aside(move || traffic_of(&part)).await
             };
             let reads = Vec::from_iter(job.topology.tasks().map(read));
             match stream::iter(reads).buffered(PARTS_AT_ONCE).try_collect::<Vec<_>>().await {

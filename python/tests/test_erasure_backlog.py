@@ -1,15 +1,16 @@
-"""An open bug of an erasure during a backlog; see docs/known-issues.md."""
+"""An erasure during a backlog."""
 
 import hashlib
 import subprocess
 from pathlib import Path
 
-from known_issues import expect, known_issue, launch
+from known_issues import launch
 from support import wait_for
 
-# One message gives all the cards in one step, so that they share a frame. Scoring them takes over a minute.
+# One message gives all the cards in one step, so that they share a frame. Scoring them is slow until the test says.
 CARDS = """
 import hashlib
+import os
 import time
 
 class Total(tarn.State):
@@ -19,7 +20,7 @@ def cards(batch: list[int]) -> list[str]:
     return [hashlib.sha256(bytes([batch[0]]) + b"%d" % n).hexdigest()[:20] for n in range(batch[1])]
 
 def score(card: str) -> str:
-    time.sleep(0.04)
+    time.sleep(0 if os.path.exists("hurry") else 0.04)
     return card
 
 def count(card: str, total: Total) -> str:
@@ -31,11 +32,8 @@ scored = job.source("in", list[int]).flat_map(cards).key_by(lambda _: 0).map(sco
 scored.key_by(lambda it: it).process(count).sink("out")
 """
 WARM_UP = 10
-# Once this is mended, the erasure waits for the rest of the frame, and that is as good as an end with no trace.
-ERASURE_S = 40
 
 
-@known_issue("core-801")
 def test_no_checkpoint_keeps_a_record_that_was_done_with_in_a_frame_that_was_not(tmp_path: Path) -> None:
     card = hashlib.sha256(b"\x010").hexdigest()[:20]
     with launch(tmp_path, CARDS) as job:
@@ -47,12 +45,12 @@ def test_no_checkpoint_keeps_a_record_that_was_done_with_in_a_frame_that_was_not
         job.send("in", [1, 2000])
         wait_for(lambda: card in job.tarn("tail", "out", "--no-follow"))
         words = ["tarn", "erase", "--stages=count", f"--key={card}"]
-        try:
-            subprocess.run(words, env=job.variables, check=True, timeout=ERASURE_S)
-        except subprocess.TimeoutExpired:
-            return
-        assert len(job.lines("out", 1)) < 2000
-        expect(is_stored(tmp_path / "tarn-data/checkpoints", card), False, symptom=True)
+        with subprocess.Popen(words, env=job.variables, stderr=subprocess.PIPE, text=True) as erasure:
+            for news in erasure.stderr or ():
+                if "has let go of the records" in news:
+                    (tmp_path / "hurry").touch()
+        assert erasure.returncode == 0
+        assert not is_stored(tmp_path / "tarn-data/checkpoints", card)
 
 
 def is_stored(folder: Path, card: str) -> bool:
