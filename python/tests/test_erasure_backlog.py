@@ -1,16 +1,14 @@
 """An erasure during a backlog."""
 
 import hashlib
-import subprocess
 from pathlib import Path
 
 from known_issues import launch
 from support import wait_for
 
-# One message gives all the cards in one step, so that they share a frame. Scoring them is slow until the test says.
+# One message gives all the cards in one step, so that they share a frame. Scoring them takes longer than an erasure would.
 CARDS = """
 import hashlib
-import os
 import time
 
 class Total(tarn.State):
@@ -20,7 +18,7 @@ def cards(batch: list[int]) -> list[str]:
     return [hashlib.sha256(bytes([batch[0]]) + b"%d" % n).hexdigest()[:20] for n in range(batch[1])]
 
 def score(card: str) -> str:
-    time.sleep(0 if os.path.exists("hurry") else 0.04)
+    time.sleep(0.04)
     return card
 
 def count(card: str, total: Total) -> str:
@@ -42,14 +40,9 @@ def test_no_checkpoint_keeps_a_record_that_was_done_with_in_a_frame_that_was_not
         for number in range(WARM_UP):
             job.send("in", [2 + number, 1])
             job.lines("out", number + 1)
-        job.send("in", [1, 2000])
+        job.send("in", [1, 500])
         wait_for(lambda: card in job.tarn("tail", "out", "--no-follow"))
-        words = ["tarn", "erase", "--stages=count", f"--key={card}"]
-        with subprocess.Popen(words, env=job.variables, stderr=subprocess.PIPE, text=True) as erasure:
-            for news in erasure.stderr or ():
-                if "has let go of the records" in news:
-                    (tmp_path / "hurry").touch()
-        assert erasure.returncode == 0
+        job.tarn("erase", "--stages=count", f"--key={card}")
         assert not is_stored(tmp_path / "tarn-data/checkpoints", card)
 
 
