@@ -8,5 +8,6 @@ A `process` that drops old versions did the same in the window's place. If that 
 **Cause.** `check_changelogs` in `tarn/src/upgrade/succession.rs` asks only that the table's sources start afresh. A window between them keeps its watermark, so all that is read again is late there.
 
 **Fix.** The upgrade is refused while a stage with state between such a source and its table is kept, and the refusal names that stage. A `join_table` or broadcast state that the changes only pass is exempt.
+A first form followed the source through the joins that it fills, and so asked for the state of stages that see only payments (edits-807).
 
 **Test.** `a_source_is_read_again_for_a_table_only_if_nothing_on_its_way_remembers_it` in [`waiting.rs`](../../crates/tarn/tests/waiting.rs).

@@ -7,7 +7,8 @@ SQL refuses that move, and so does every language for a lookup in which records 
 
 **Cause.** A plan notes what follows each lookup (`tarn/src/upgrade/lookups.rs`), but not what follows a sort, `rolling`, `reorder` or `join_as_of`. By the code, a stage with state that crosses one misses those records too, and Rust is no different.
 
-**Fix.** A plan notes, for each stage in which records wait, which outputs, lookups and stages with state lie only *after* it and which only *beside* it. One that changes sides is refused, unless the version discards `HOLDER>NAME`. A branch that is added or dropped changes no side, and so is not refused.
+**Fix.** A plan notes, for each stage in which records wait, by how many ways its records reach each output, lookup and stage with state *after* it, and by how many *beside* it. If one count rises and the other falls, the upgrade is refused, unless the version discards `HOLDER>NAME`. A branch that is only added or dropped is not refused.
+A first form noted only on which side each lay, and so missed a rule that moved while another wrote the same stream (edits-808).
 
 **Cost.** It is refused even if no record waits at that moment, as in SQL. The plans of f3504233 have no such note, so the upgrade from that release is not checked.
 

@@ -292,7 +292,7 @@ class Job:
         """Has the upgrade to version `since` convert every value at once, so that later versions can drop `migrate`."""
         self._add(lambda job, _: job.rewrite_state(since))
 
-    def discard(self, stage: str, *, since: int) -> None:
+    def discard(self, stage: str, since: int) -> None:
         """Says that whatever `stage` kept before version `since` is not wanted."""
         self._add(lambda job, _: job.discard(stage, since))
 

@@ -13,7 +13,7 @@ pub use call_terms::{CallTerms, Lease};
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
-pub use terms::{BROADCAST, DEFAULT_OF, Hints, IMPORTED_US, Side, Terms, VERSIONS, WAITING_THEIR_TURN, default_in};
+pub use terms::{BROADCAST, DEFAULT_OF, Hints, IMPORTED_US, Terms, VERSIONS, WAITING_THEIR_TURN, Ways, default_in};
 
 use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;

@@ -243,6 +243,8 @@ fn nothing_that_counts_may_cross_a_sort_without_consent() -> Outcome {
         ("count sort", "sort count", &["count"], None),
         ("count sort", "sort count", &["sort"], None),
         ("log sort", "log sort log", &[], None),
+        ("log map log sort", "log map sort log", &[], Some("get twice")),
+        ("log sort log", "sort log map log", &[], Some("get twice")),
         ("map sort count", "sort map count log", &[], None),
     ] {
         let refusal = sorting(now, discards).build()?.heirs(&sorting(before, &[]).build()?.plan(1)).err();
@@ -287,5 +289,21 @@ fn a_source_is_read_again_for_a_table_only_if_nothing_on_its_way_remembers_it() 
         let told = refusal.as_deref().map(|it| it.split("job.discard(\"").nth(1).and_then(|it| it.split('"').next()));
         assert_eq!(told, also.map(Some), "{joins:?} without {discards:?}: {refusal:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_stage_between_two_joins_of_a_table_keeps_its_state_when_that_is_read_again() -> Outcome {
+    let joining = |version: u32| {
+        let job = job(version, &[]);
+        (version > 0).then(|| job.discard("limits", 1));
+        let limits = job.source::<(u8, Option<u8>)>("limits", "limits", Json);
+        let payments = job.source::<u8>("read", "in", Json).key_by(|it| *it);
+        let joined = payments.join_table("payer", limits.clone(), |it, _| it);
+        let counted = joined.map_with_state("count", |it, _: &mut u8, _| it);
+        if version > 0 { counted.join_table("payee", limits, |it, _| it) } else { counted }.sink("out", Json);
+        job.build()
+    };
+    assert!(joining(1)?.heirs(&joining(0)?.plan(1))?.contains("count"));
     Ok(())
 }

@@ -34,9 +34,9 @@ pub struct Terms {
     /// For each lookup, in words: the stages with state, the lookups and the outputs that its records go on to.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub after_lookups: BTreeMap<String, BTreeSet<String>>,
-    /// For each stage in which records wait, the side of each output, lookup and stage with state that has only one.
+    /// For each stage in which records wait, how those reach each output, lookup and stage with state.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub sides: BTreeMap<String, BTreeMap<String, Side>>,
+    pub sides: BTreeMap<String, BTreeMap<String, Ways>>,
     /// In an import: the sources that had given its state records, and now start at another place.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub moved_sources: BTreeSet<String>,
@@ -50,13 +50,13 @@ pub struct Terms {
     pub models: Vec<String>,
 }
 
-/// How something gets the records that also go to a stage in which they wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Side {
+/// By how many ways something gets the records that also go to a stage in which they wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ways {
     /// Before they have waited.
-    Beside,
+    pub beside: u32,
     /// Once they have.
-    After,
+    pub after: u32,
 }
 
 impl Terms {

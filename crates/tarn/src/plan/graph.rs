@@ -392,11 +392,18 @@ impl Program for Graph {
 
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
         let former = self.succession.renamed(former);
-        let heirs = self.succession.heirs(&former)?;
-        self.check_lookups(&former, &heirs)?;
-        self.check_crossings(&former, &heirs)?;
-        self.check_refills(&former, &heirs)?;
-        Ok(heirs)
+        let heirs = self.succession.heirs(&former).and_then(|heirs| {
+            self.check_lookups(&former, &heirs)?;
+            self.check_crossings(&former, &heirs)?;
+            self.check_refills(&former, &heirs).map(|()| heirs)
+        });
+        heirs.map_err(|mut why| {
+            // A compiler words its own refusals.
+            if self.succession.compiler.is_none() {
+                self.reword(&mut why);
+            }
+            why
+        })
     }
 
     fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String> {

@@ -33,19 +33,47 @@ impl StageLinks {
 
     /// The stages and the streams that the records of `stage` go on to.
     pub fn after<'a>(&'a self, stage: &'a str) -> (BTreeSet<&'a str>, BTreeSet<&'a str>) {
-        self.after_but_for(stage, None)
+        self.after_but_for(stage, |_| false)
     }
 
-    /// Those that they reach without passing `barred`.
-    pub fn after_but_for<'a>(&'a self, stage: &'a str, barred: Option<&str>) -> (BTreeSet<&'a str>, BTreeSet<&'a str>) {
+    /// Those that they reach without passing a stage that `is_barred`.
+    pub fn after_but_for<'a>(
+        &'a self,
+        stage: &'a str,
+        is_barred: impl Fn(&str) -> bool,
+    ) -> (BTreeSet<&'a str>, BTreeSet<&'a str>) {
         let (mut later, mut ahead) = (BTreeSet::new(), vec![stage]);
         while let Some(earlier) = ahead.pop() {
             let readers = self.inputs.iter().filter(|(_, inputs)| inputs.iter().any(|it| it == earlier));
-            ahead.extend(readers.map(|(reader, _)| &**reader).filter(|it| Some(*it) != barred && later.insert(*it)));
+            ahead.extend(readers.map(|(reader, _)| &**reader).filter(|it| !is_barred(it) && later.insert(*it)));
         }
         let fed = self.sinks.iter().filter(|(_, inputs)| inputs.iter().any(|it| it == stage || later.contains(&**it)));
         let streams = fed.map(|((_, stream), _)| &**stream).collect();
         (later, streams)
+    }
+
+    /// By how many ways the records of `stage` reach each stage and stream, without passing `barred`.
+    pub fn count_ways<'a>(&'a self, stage: &'a str, barred: &str) -> BTreeMap<&'a str, u32> {
+        let (mut left, _) = self.after_but_for(stage, |it| it == barred);
+        let mut ways = BTreeMap::from([(stage, 1u32)]);
+        let sum = |ways: &BTreeMap<&str, u32>, inputs: &[String]| {
+            inputs.iter().filter_map(|it| ways.get(&**it)).fold(0u32, |sum, count| sum.saturating_add(*count))
+        };
+        while let Some(&next) = left.iter().find(|it| self.inputs[**it].iter().all(|input| !left.contains(&**input))) {
+            ways.insert(next, sum(&ways, &self.inputs[next]));
+            left.remove(next);
+        }
+        let of_sinks = Vec::from_iter(self.sinks.iter().map(|((_, stream), inputs)| (stream, sum(&ways, inputs))));
+        ways.remove(stage);
+        for (stream, count) in of_sinks.into_iter().filter(|(_, count)| *count > 0) {
+            let all = ways.entry(stream).or_default();
+            *all = all.saturating_add(count);
+        }
+        ways
+    }
+
+    pub fn streams(&self) -> BTreeSet<&str> {
+        self.sinks.keys().map(|(_, stream)| &**stream).collect()
     }
 
     pub fn feed_sink<T>(&mut self, feed: &Feed<T>, stream: &str) {

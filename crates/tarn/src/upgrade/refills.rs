@@ -1,6 +1,5 @@
 //! A table that starts empty is filled by reading its sources again. No stage on the way may remember having read them.
 
-use super::succession::{BROADCAST, KEYED_VALUES};
 use crate::plan::graph::Graph;
 use std::collections::BTreeSet;
 use tarn_plan::program::{Plan, VERSIONS};
@@ -13,16 +12,20 @@ impl Graph {
             |source: &&String| former.state.contains_key(*source) && self.succession.discards(source, former.version);
         for (table, sources) in changelogs.iter().filter(|(table, _)| !heirs.contains(*table)) {
             for source in sources.iter().filter(is_read_again) {
-                let remembers = |stage: &&str| match (changelogs.get(*stage), &*self.succession.state[*stage]) {
-                    // Records only pass these, and changes that come again leave them as they were.
-                    (Some(_), KEYED_VALUES | BROADCAST) => false,
-                    (Some(sources), VERSIONS) if sources.contains(source) => true,
-                    _ => self.links.after(stage).0.contains(&**table),
+                // What comes out of a join that it fills is another stream's records.
+                let is_filled = |stage: &str| changelogs.get(stage).is_some_and(|sources| sources.contains(source));
+                let (on_the_way, _) = self.links.after_but_for(source, is_filled);
+                // Records only pass a table or broadcast state, and changes that come again leave those as they were.
+                let is_as_of = |stage: &str| self.succession.state[stage] == VERSIONS;
+                let remembers = |stage: &&String| match is_filled(stage) {
+                    true => is_as_of(stage),
+                    false => {
+                        on_the_way.contains(&***stage)
+                            && (!changelogs.contains_key(*stage) || is_as_of(stage))
+                            && self.links.after(stage).0.contains(&**table)
+                    }
                 };
-                let later = self.links.after(source).0.into_iter();
-                let Some(stage) = later.filter(|it| heirs.contains(*it) && !self.is_lookup(it)).find(remembers) else {
-                    continue;
-                };
+                let Some(stage) = heirs.iter().filter(|it| !self.is_lookup(it)).find(remembers) else { continue };
                 let next = self.succession.next_version(former);
                 return Err(format!(
                     "source \"{source}\" is read again to fill stage \"{table}\", but stage \"{stage}\" keeps what it made of \
