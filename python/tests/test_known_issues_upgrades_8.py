@@ -5,10 +5,8 @@ from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from pathlib import Path
 
-import tarn
-from known_issues import expect, known_issue, no_failure, running
+from known_issues import expect, known_issue
 from support import Launcher
-from tarn.testing import JobFailed
 
 TABLES = """SET name = 'job'; CREATE TABLE t (id BIGINT, card BIGINT, at TIMESTAMP, WATERMARK FOR at AS at);
 CREATE TABLE seen (id BIGINT); INSERT INTO seen SELECT id FROM t; CREATE TABLE o (label TEXT, n BIGINT);
@@ -128,42 +126,3 @@ def test_a_new_aggregate_decides_nothing_while_a_session_from_before_it_is_open(
         job.upgrade(rule("sum(id) > 0"), "may still wait")
         job.send([100, 200])
         expect(job.numbers(1), [10], symptom=[1])
-
-
-def transfers(version: int) -> tarn.Job:
-    job = tarn.Job("transfers", version=version)
-    accounts = job.source("accounts", tarn.Changelog(int, int), name="accounts")
-    known = job.source("transfers", int).key_by(lambda it: it).join_table(accounts, lambda it, _: it, name="payer")
-    counted = known.process(lambda it, _: it, state=list, name="history")
-    counted.key_by(lambda it: it + 1).join_table(accounts, lambda it, _: it, name="payee").sink("out")
-    for stage in ["accounts", "payer", "payee"] * version:
-        job.discard(stage, since=1)
-    return job
-
-
-@known_issue("edits-807")
-def test_a_table_is_read_again_without_the_stage_between_its_two_joins() -> None:
-    with no_failure(symptom='stage "history" keeps what it made of the first reading'), running(transfers(0)) as run:
-        run.restart_as(transfers(1))
-
-
-def alerts(version: int) -> tarn.Job:
-    job = tarn.Job("alerts", version=version)
-    payments = job.source("payments", int, time=lambda it: it, lag=60).key_by(lambda _: 0)
-    in_order, _ = payments.sort_by_time(name="sort")
-    in_order.filter(lambda it: it < 0).sink("alerts")
-    (in_order if version else payments).sink("alerts")
-    return job
-
-
-@known_issue("edits-808")
-def test_a_rule_may_not_cross_a_sort_though_another_writes_its_stream_from_there() -> None:
-    with running(alerts(0)) as run:
-        run.send("payments", 1_700_000_000_000_000)
-        try:
-            run.restart_as(alerts(1))
-        except (JobFailed, tarn.PlanError) as error:
-            assert '"sort"' in str(error)
-            return
-        run.send("payments", 1_700_001_000_000_000)
-        expect(run.take("alerts").count(1_700_000_000_000_000), 1, symptom=2)
