@@ -42,5 +42,5 @@ def test_a_changed_class_fails_the_upgrade_wherever_it_is_held(place: str) -> No
         run.step()
         # A new process would not have the old class. In this one it can only be disguised.
         old.__name__ = old.__qualname__ = "Gone"
-        with pytest.raises(JobFailed, match="put the old type back|job.migrate"):
+        with pytest.raises(JobFailed, match="put the old type back|Job::migrate"):
             run.restart_as(job_with(place, lambda at: new(at)))
