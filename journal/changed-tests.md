@@ -897,8 +897,6 @@ The test of a source that takes its keys from a sibling sent its messages withou
 
 `with_short_expiries_a_zombie_is_kept_out_by_its_lease_and_its_batches_by_their_timestamps` holds a batch in a frozen broker's socket, and wants it refused for its timestamp. It already set that up again if the writer's own lease ran out while the broker was frozen.
 It now does so too if the writer says that only after the thaw. It still demands a refusal for the timestamp within the same minute, and that no attempt's batch is in the topic. [Its page](bugs/ci-801-three-tests-failed-by-chance.md) has the runs.
-`test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` met [an open bug](bugs/clients-403-a-takeover-forgot-the-read-mark.md) when a handover came just before its kill. That one symptom is now an expected failure, if a handover came in the 1.5 s before the kill. Its timing and its other assertions are the same.
-So it is less strict in that case. A second reader objected to a first form, which excused any handover of that turn, and would rather have the bug mended or shown by a test of its own. The exception should go when the bug does.
 
 ## Reserves, recoveries and imports
 
