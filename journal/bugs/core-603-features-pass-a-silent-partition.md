@@ -21,4 +21,4 @@ A source whose worker is dead says nothing at all, and its last report stands. S
 
 **The likely fix.** Give "nothing more" a lease, as [idleness](record-301-a-held-source-stayed-idle.md) has, and count a partition whose lease has ended as behind. For a source that is dead or held, have the other sources take part in a merge once its last word is a second old.
 
-**Test.** `test_features_wait_for_a_partition_that_falls_silent_after_it_has_caught_up` in [`test_known_issues_silence.py`](../../python/tests/test_known_issues_silence.py) is expected to fail. It has the silent broker, and not the dead worker.
+**Test.** `test_features_wait_for_a_partition_that_falls_silent_after_it_has_caught_up` in [`test_old_answers.py`](../../python/tests/test_old_answers.py) is expected to fail. It has the silent broker, and not the dead worker.

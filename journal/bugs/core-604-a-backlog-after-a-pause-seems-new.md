@@ -11,4 +11,4 @@ No later message can then be older than that moment, whatever its timestamp says
 
 **Fix.** It takes the earlier of now and the question's time plus `ANSWER_TIME_MAX`. [Idleness](record-301-a-held-source-stayed-idle.md) had the same mistake, and now goes by the question.
 
-**Test.** `test_a_message_that_came_during_a_pause_has_its_age` in [`test_known_issues_silence.py`](../../python/tests/test_known_issues_silence.py), and one in `age.rs`.
+**Test.** `test_a_message_that_came_during_a_pause_has_its_age` in [`test_old_answers.py`](../../python/tests/test_old_answers.py), and one in `age.rs`.

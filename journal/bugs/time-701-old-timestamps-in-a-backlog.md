@@ -13,6 +13,6 @@ So such a record counts as over an hour ahead. It moves no watermark, and its ti
 
 **The likely fix.** Keep with each partition's position when its end was last seen, so that the bound outlives a restart. Or doubt the timestamp, and not the event time, if most of a partition's records seem to be ahead.
 
-**Test.** `test_a_backlog_moves_the_watermark_though_its_timestamps_are_older_than_its_times` in [`test_known_issues_moments.py`](../../python/tests/test_known_issues_moments.py) is expected to fail. It shows the watermark, and not the counts.
+**Test.** `test_a_backlog_moves_the_watermark_though_its_timestamps_are_older_than_its_times` in [`test_moments.py`](../../python/tests/test_moments.py) is expected to fail. It shows the watermark, and not the counts.
 
 **A fix that failed.** Merging such records by their own times again, as f3504233 does, made 7 counts wrong in seed 58 of the oracle's catch-up, whose records have wrong dates. It was taken back. [The older bug](user-517-a-wrong-date-in-a-backlog.md) made sound records late, which is worse.

@@ -13,4 +13,4 @@ Windows, `rolling` and broadcast state did the same. No row was wrong when the s
 
 **The likely fix.** Have both ask one function, and refuse this case. To run it, the first join would need a task of its own.
 
-**Test.** `test_a_backfill_that_joins_a_table_before_a_sort_does_not_meet_its_future_after_it` in [`test_known_issues_moments.py`](../../python/tests/test_known_issues_moments.py) is expected to fail.
+**Test.** `test_a_backfill_that_joins_a_table_before_a_sort_does_not_meet_its_future_after_it` in [`test_moments.py`](../../python/tests/test_moments.py) is expected to fail.

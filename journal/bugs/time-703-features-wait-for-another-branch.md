@@ -13,4 +13,4 @@ But a task reports the lowest watermark of all its stages (`tarn/src/task/mod.rs
 
 **The likely fix.** Report a release mark of its own, from only the stages that lead to features. Or let a lookup hold the watermark only if its own records reach a stage that goes by it.
 
-**Test.** `test_features_behind_a_sort_do_not_wait_for_a_lookup_on_another_branch` in [`test_known_issues_moments.py`](../../python/tests/test_known_issues_moments.py) is expected to fail.
+**Test.** `test_features_behind_a_sort_do_not_wait_for_a_lookup_on_another_branch` in [`test_moments.py`](../../python/tests/test_moments.py) is expected to fail.

@@ -12,4 +12,4 @@ f3504233 runs it, so such a job cannot be upgraded as it is. With an inner join 
 
 **The likely fix.** Have a sink's branch follow the other, as `align_branches` does. Or move the whole stream to the new tasks, before it forks.
 
-**Test.** `test_the_branches_of_a_left_join_can_write_one_stream_though_only_one_has_features` in [`test_known_issues_moments.py`](../../python/tests/test_known_issues_moments.py) is expected to fail.
+**Test.** `test_the_branches_of_a_left_join_can_write_one_stream_though_only_one_has_features` in [`test_moments.py`](../../python/tests/test_moments.py) is expected to fail.

@@ -13,4 +13,4 @@ So the date is the watermark of the task's previous step, which in a backfill ma
 
 **Fix.** `pass_timers` takes a step that only moves the watermark before the one that fires a timer by the clock.
 
-**Test.** `test_what_a_timer_by_the_clock_gives_is_not_late_in_a_backfill` in [`test_known_issues_moments.py`](../../python/tests/test_known_issues_moments.py).
+**Test.** `test_what_a_timer_by_the_clock_gives_is_not_late_in_a_backfill` in [`test_moments.py`](../../python/tests/test_moments.py).

@@ -17,7 +17,8 @@ from test_backfills import backfill
 SECOND_US = 1_000_000
 
 
-def test_twenty_days_in_skewed_partitions_are_counted_in_order_through_a_kill(tmp_path: Path) -> None:
+@pytest.mark.parametrize("fault", ["kill", "rescale", "savepoint"])
+def test_twenty_days_in_skewed_partitions_are_counted_in_order_through_a_fault(tmp_path: Path, fault: str) -> None:
     rng, count, now_us = random.Random(1), 40_000, int(time.time()) * SECOND_US
     # No shop has enough payments for any to be merged, so every count is exact.
     payments = pd.DataFrame(
@@ -37,7 +38,12 @@ def test_twenty_days_in_skewed_partitions_are_counted_in_order_through_a_kill(tm
         time.sleep(1)
         program = ["python", str(JOBS / "backlogged.py"), "--release", "1"]
         job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--", *program)
-        job.kill(0)
+        if fault == "kill":
+            job.kill(0)
+        else:
+            job.lines("counts", 1)
+            rescale = ["upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism", "2"]
+            job.tarn(*(rescale if fault == "rescale" else ["savepoint", str(tmp_path / "saved")]))
         counts = sorted(job.values("counts", count))
     window = f"PARTITION BY shop ORDER BY at_us RANGE {86_400 * SECOND_US} PRECEDING"
     database = duckdb.connect()

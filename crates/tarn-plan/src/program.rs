@@ -460,12 +460,39 @@ pub const BEHIND_AFTER: Duration = Duration::from_secs(1);
 pub struct Unread {
     /// Its number.
     pub partition: u32,
-    /// Whether its oldest unread message has waited for [`BEHIND_AFTER`].
+    /// Where the next step leaves it.
+    pub offset: u64,
+    /// Whether its oldest unread message has waited for [`BEHIND_AFTER`], or may have.
     pub has_waited: bool,
     /// Whether the next step leaves anything that can be read, or may do so.
     pub has_more: bool,
+    /// Whether its store has said that it has nothing beyond what has been fetched.
+    pub is_all_fetched: bool,
     /// Whether its store has yet to answer.
     pub is_unknown: bool,
+}
+
+/// The messages that a source task has fetched, and not yet read.
+pub trait Ahead {
+    /// How many a partition has. It may leave out those beyond the first `wanted`.
+    fn count(&mut self, partition: u32, wanted: usize) -> usize;
+
+    /// One of those.
+    fn message(&self, partition: u32, index: usize) -> Fetched<'_>;
+
+    /// The [`StepInput::came_after_us`] of a step that would read them.
+    fn came_after_us(&self, partition: u32, clock_us: u64) -> Option<u64>;
+}
+
+/// How far a source's next step may read one partition.
+#[derive(Clone, Copy)]
+pub struct Limit {
+    /// The first offset that it may not read.
+    pub end: u64,
+    /// Whether nothing that is yet to be fetched could change that.
+    pub is_cut: bool,
+    /// The partition's [`Share::reaches_us`], if the step reads that far.
+    pub reaches_us: u64,
 }
 
 /// What a source may read.
@@ -511,6 +538,8 @@ pub struct Share {
     pub is_idle: bool,
     /// For a source that is loaded first, whether this step reads it as far as it went when the task started.
     pub is_at_end: bool,
+    /// If not 0, this step leaves it before a message whose event time is later than this.
+    pub reaches_us: u64,
 }
 
 /// All that a step may depend on, beside state.

@@ -31,6 +31,16 @@ pub struct Backlog {
     pub is_behind: bool,
     /// The weightiest reason that any of its sources has had to take part.
     pub cause: BacklogCause,
+    /// The time up to which all its sources could read at little cost. None reads beyond the lowest such offer.
+    pub offer_us: u64,
+    /// The time up to which any of its sources has read. All read that far before they stop. In what a source's own step is
+    /// told, it is the time up to which that step may read.
+    pub horizon_us: u64,
+    /// Whether any of its sources may yet raise that, since it is not stopping.
+    pub goes_on: bool,
+    /// The stream has passed on what a watermark of this time releases on the way to `features`. Its own watermark is lower
+    /// while records wait on another branch.
+    pub released_us: u64,
 }
 
 /// Why a backlog is being merged.
@@ -53,7 +63,15 @@ impl Backlog {
     pub const DELAYED_US: u64 = Backlog::ALL_READ_US - 1;
 
     /// That of a stream which has passed on all that it had, and leaves the merge or is never waited for.
-    pub const NONE: Backlog = Backlog { unread_us: u64::MAX, is_behind: false, cause: BacklogCause::Unknown };
+    pub const NONE: Backlog = Backlog {
+        unread_us: u64::MAX,
+        is_behind: false,
+        cause: BacklogCause::Unknown,
+        offer_us: u64::MAX,
+        horizon_us: 0,
+        goes_on: false,
+        released_us: u64::MAX,
+    };
 
     /// Whether later tasks may be holding records until it moves.
     pub fn is_under_way(self) -> bool {
@@ -132,6 +150,10 @@ impl Watermark {
                 unread_us: self.backlog.unread_us.min(other.backlog.unread_us),
                 is_behind: self.backlog.is_behind || other.backlog.is_behind,
                 cause: self.backlog.cause.max(other.backlog.cause),
+                offer_us: self.backlog.offer_us.min(other.backlog.offer_us),
+                horizon_us: self.backlog.horizon_us.max(other.backlog.horizon_us),
+                goes_on: self.backlog.goes_on || other.backlog.goes_on,
+                released_us: self.backlog.released_us.min(other.backlog.released_us),
             },
         }
     }
@@ -216,6 +238,16 @@ impl Watermarks {
     pub fn of(&self, vertices: &[VertexId]) -> Option<Watermark> {
         let of = |vertex: &VertexId| Some(self.0.iter().find(|entry| entry.vertex == *vertex)?.watermark);
         vertices.iter().try_fold(Watermark::ABSENT, |all, vertex| Some(all.beside(of(vertex)?)))
+    }
+
+    /// Whether any vertex [asks for a merge](Backlog::is_behind).
+    pub fn is_any_behind(&self) -> bool {
+        self.0.iter().any(|entry| entry.watermark.backlog.is_behind)
+    }
+
+    /// In a stopping job, whether the watermark that a task has `heard` may be its last. Only a merge moves one, until all is read.
+    pub fn may_have_ended_for(&self, heard: Watermark) -> bool {
+        heard.backlog.unread_us >= Backlog::ALL_READ_US || !heard.backlog.is_under_way() && !self.is_any_behind()
     }
 
     /// The lowest [`Watermark::loaded`] of any vertex.

@@ -1,6 +1,6 @@
 //! The mode of a backfill. Its workers are processes of this program, each of which runs [`worker`].
 
-use crate::pipelines::{Case, STREAMS};
+use crate::pipelines::{Case, Probe, STREAMS};
 use crate::reference::Outputs;
 use crate::{Mode, check};
 use std::path::Path;
@@ -57,7 +57,13 @@ fn backfill(case: &Case, has_stubs: bool) -> Result<Outputs, tarn::Error> {
     let mut outputs = Outputs { start_us: START_US, changes: Some(changes), ..Outputs::default() };
     match tarn_backfill::run(&Order { stubs, ..order(case, dir.path(), &streams) }, &worker, &Silent) {
         // The case's table has times, and its records have waited.
-        Err(error) if format!("{error:#}").contains("use join_as_of") => outputs.is_refused = true,
+        Err(error) if format!("{error:#}").contains("use join_as_of") => {
+            let is_its_join = |it: &&Probe| format!("{error:#}").contains(&format!("in stage {:?}", it.stream));
+            let probes = case.probes();
+            let trail = &probes.iter().find(is_its_join).expect("a refusal names its join").trail;
+            assert!(trail.may_wait_unevenly, "seed {}: {} is refused: {error:#}", case.seed, case.recipe());
+            outputs.is_refused = true;
+        }
         outcome => drop(outcome?),
     }
     for stream in streams.iter().filter(|_| !outputs.is_refused).collect::<Vec<_>>() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tarn::features::{Feature, Features};
 use tarn::format::{Json, Message, RawMessage};
 use tarn::testing::TestRun;
-use tarn::{Job, Stream, Watermarks};
+use tarn::{CallId, Either, Job, Lookup, Service, Stream, Watermarks};
 use tarn_connectors::partition_of;
 
 type Outcome = Result<(), tarn::Error>;
@@ -141,5 +141,102 @@ fn a_live_record_passes_the_history_in_its_partition_unless_that_has_its_key() -
     run.advance(Duration::from_secs(2));
     step(&mut run, 40)?;
     assert!(counts(&mut run).iter().map(|(id, _)| *id).eq(held.chain([1000])));
+    Ok(())
+}
+
+/// Its calls never end.
+struct Silent;
+
+impl Service for Silent {
+    type Request = ();
+    type Answer = ();
+
+    async fn call(&self, (): &(), _: CallId) -> Outcome {
+        std::future::pending().await
+    }
+
+    fn only_reads(&self, (): &()) -> bool {
+        true
+    }
+}
+
+#[test]
+fn features_behind_a_sort_do_not_wait_for_a_lookup_on_another_branch() -> Outcome {
+    for shuffles in 1..4 {
+        let job = Job::new("beside");
+        let (mut sorted, _) = read(&job, "in").key_by(|it| it.id as u8).sort_by_time("sort", |it| it.id);
+        let asked = sorted.clone().lookup("ask", Lookup::new(Silent).timeout(HOUR), |_| Some(()), |it, _| it);
+        asked.key_by(|it| it.key).sort_by_time("again", |it| it.id).0.sink("asked", Json);
+        for shuffle in 1..shuffles {
+            sorted = sorted.key_by(|it| it.id as u8 / 3).map(&format!("pass-{shuffle}"), |it, _| it);
+        }
+        count(sorted.key_by(|it| it.key), HOUR, |it| *it);
+        let mut run = TestRun::new(job, 3)?;
+        let keys = [0, 1, 2].map(|partition| (0..).map(|it| [it]).find(|it| partition_of(it, 3) == partition).unwrap());
+        for id in 0..23 {
+            let at_us = run.now_us() + id.min(20);
+            run.send("in", Some(&keys[id as usize % 3]), &serde_json::to_vec(&Event { at_us, key: 0, id })?);
+            step(&mut run, id as usize % 2)?;
+        }
+        step(&mut run, 60)?;
+        assert_eq!(counts(&mut run), Vec::from_iter((0..20).map(|id| (id, Some(id + 1)))), "{shuffles} shuffles");
+    }
+    Ok(())
+}
+
+/// One key's payments each second, of which every other has a match. Gives the ids that each output has had.
+fn left_joined(job: Job, outputs: &[&str]) -> Result<Vec<Vec<u64>>, tarn::Error> {
+    let mut run = TestRun::new(job, 1)?;
+    for id in 0..120 {
+        let event = Event { at_us: run.now_us() + id, key: 0, id };
+        send(&mut run, "in", event);
+        send(&mut run, "in-too", Event { key: id as u8 % 2, ..event });
+        step(&mut run, 1)?;
+    }
+    step(&mut run, 60)?;
+    let ids = |it: &&str| run.take_text(it).iter().map(|id| id.parse().unwrap()).collect();
+    Ok(outputs.iter().map(ids).collect())
+}
+
+fn labels(job: &Job) -> Stream<Event, u8> {
+    let [payments, chargebacks] = ["in", "in-too"].map(|stream| read(job, stream).key_by(|it| it.key));
+    let (labels, _) = payments.left_interval_join("label", chargebacks, Duration::ZERO, Duration::ZERO);
+    labels.map("payment", |it, _| it.left)
+}
+
+fn through_features(labels: Stream<Event, u8>) -> Stream<u64, u8> {
+    let counting = Features::over(["1h"]).time(|it: &Event| it.at_us).with("n", Feature::count());
+    labels.features("count", counting).map("counted", |it, _| it.record.id)
+}
+
+#[test]
+fn a_left_joins_pair_does_not_pass_its_keys_unmatched_record_on_the_way_to_features() -> Outcome {
+    let job = Job::new("labels");
+    let labels = labels(&job);
+    labels.clone().map("id", |it, _| it.id).sink("plain", Json);
+    through_features(labels).sink("out", Json);
+    let outputs = left_joined(job, &["plain", "out"])?;
+    assert_eq!((outputs[0].len(), &outputs[0]), (119, &outputs[1]));
+    Ok(())
+}
+
+#[test]
+fn the_branches_of_a_left_join_write_one_stream_in_order_though_only_one_has_features() -> Outcome {
+    for is_plain_first in [true, false] {
+        let job = Job::new("labels");
+        let labels = labels(&job);
+        labels.clone().map("id", |it, _| it.id).sink("plain", Json);
+        let (small, large) =
+            labels.split("size", |it, _| if it.id % 3 == 0 { Either::Left(it.id) } else { Either::Right(it) });
+        if is_plain_first {
+            small.clone().sink("out", Json);
+        }
+        through_features(large).sink("out", Json);
+        if !is_plain_first {
+            small.sink("out", Json);
+        }
+        let outputs = left_joined(job, &["plain", "out"])?;
+        assert_eq!((outputs[0].len(), &outputs[0]), (119, &outputs[1]));
+    }
     Ok(())
 }

@@ -30,14 +30,14 @@ pub const EXCLUSIONS: &[Exclusion] = &[
     Exclusion {
         name: "the real clock",
         reason: Reason::ByDesign,
-        modes: &[Live, CatchUp, StoppedCatchUp, History],
+        modes: &[Live, CatchUp, StoppedCatchUp, OldTimestamps, History],
         applies: |kind, _| kind == Kind::Clock,
     },
     // A table keeps one row for each key, and counts a change from its arrival.
     Exclusion {
         name: "tables in a catch-up",
         reason: Reason::ByDesign,
-        modes: &[Live, CatchUp, StoppedCatchUp, History],
+        modes: &[Live, CatchUp, StoppedCatchUp, OldTimestamps, History],
         applies: |kind, _| kind == Kind::Row,
     },
     // A live record waits for no other, so only those that one watermark has released have an order.
@@ -60,7 +60,7 @@ pub const EXCLUSIONS: &[Exclusion] = &[
     Exclusion {
         name: "a process among waits",
         reason: Reason::ByDesign,
-        modes: &[Live, CatchUp, StoppedCatchUp, History],
+        modes: &[Live, CatchUp, StoppedCatchUp, OldTimestamps, History],
         applies: |kind, it| kind == Kind::Count && it.trail.is_mixed_by_a_stage,
     },
     // The first records of history look like live ones that are late.
@@ -69,11 +69,5 @@ pub const EXCLUSIONS: &[Exclusion] = &[
         reason: Reason::ByDesign,
         modes: &[History],
         applies: |kind, it| kind == Kind::Count && !it.trail.is_released_together(),
-    },
-    Exclusion {
-        name: "stop in a merge",
-        reason: Reason::OpenBug,
-        modes: &[StoppedCatchUp],
-        applies: |kind, _| kind == Kind::Count,
     },
 ];

@@ -1,9 +1,10 @@
 //! The modes of a job that reads streams. Its tasks take uneven steps, and its partitions get unequal shares.
 
 use crate::pipelines::{Case, Event, LIVE, LIVE_KEY, RECORDS, SECOND_US, STREAMS, WAIT_MAX};
-use crate::reference::{Outputs, Reference, heartbeat, send};
+use crate::reference::{Outputs, Reference, heartbeat};
 use fastrand::Rng;
 use std::time::{Duration, Instant};
+use tarn::format::{Message, RawMessage};
 use tarn::testing::TestRun;
 use tarn_connectors::partition_of;
 
@@ -17,6 +18,7 @@ struct Run {
     keys: Vec<[u8; 1]>,
     input: Vec<(usize, Event)>,
     outputs: Outputs,
+    has_old_timestamps: bool,
 }
 
 impl Run {
@@ -28,6 +30,7 @@ impl Run {
             keys: (0..case.parallelism).filter_map(key_of).collect(),
             input: case.input(run.now_us()),
             outputs: Outputs { start_us: run.now_us(), ..Outputs::default() },
+            has_old_timestamps: case.has_old_timestamps,
             run,
         })
     }
@@ -36,15 +39,22 @@ impl Run {
     fn send(&mut self, second: u64, partitions: usize) {
         let partition = self.rng.usize(..partitions).min(self.rng.usize(..partitions));
         if let Some(&(stream, event)) = self.input.get(second as usize) {
-            send(&mut self.run, stream, Some(&self.keys[partition]), event);
+            self.write(stream, partition, event);
         }
     }
 
     /// Brings the watermarks of a stream's first `partitions` to that second.
     fn beat(&mut self, stream: usize, second: u64, partitions: usize) {
-        for key in &self.keys[..partitions] {
-            send(&mut self.run, stream, Some(key), heartbeat(self.outputs.start_us + second * SECOND_US));
+        for partition in 0..partitions {
+            self.write(stream, partition, heartbeat(self.outputs.start_us + second * SECOND_US));
         }
+    }
+
+    fn write(&mut self, stream: usize, partition: usize, event: Event) {
+        let timestamp_ms = self.has_old_timestamps.then(|| event.at_us / 1000 - self.rng.u64(2..48) * 3_600_000);
+        let value = serde_json::to_vec(&event).unwrap();
+        let message = RawMessage { timestamp_ms, ..Message::new(Some(&self.keys[partition]), &value).into() };
+        self.run.send_message(STREAMS[stream], &message);
     }
 
     fn beat_all(&mut self, second: u64) {
@@ -100,6 +110,10 @@ pub fn with_jumps(case: &Case, reference: &Reference) -> Result<Outputs, tarn::E
 /// The input is written while the job is away, and is read three hours later.
 pub fn catch_up(case: &Case, reference: &Reference, is_stopped: bool) -> Result<Outputs, tarn::Error> {
     let mut it = Run::new(case)?;
+    if case.has_old_timestamps {
+        // Nothing shows since when the input has waited.
+        it.run.forget_when_input_came();
+    }
     let (all, beat_odds) = (it.keys.len(), it.rng.choice([1, 10, 200]).unwrap());
     let quiet = case.has_late_watermark.then_some(1);
     for second in 0..RECORDS + WAIT_MAX {

@@ -29,6 +29,8 @@ enum Mode {
     CatchUp,
     /// The same with a stop in the middle.
     StoppedCatchUp,
+    /// A catch-up in which each message's timestamp is hours before its record's time.
+    OldTimestamps,
     /// History is sent to a running job.
     History,
     /// Its lookups call their services, unless that is refused.
@@ -48,6 +50,11 @@ fn in_a_catch_up() {
 #[test]
 fn in_a_catch_up_that_is_stopped() {
     check(Mode::StoppedCatchUp, |case, reference| live::catch_up(case, reference, true));
+}
+
+#[test]
+fn in_a_catch_up_with_old_timestamps() {
+    check(Mode::OldTimestamps, |case, reference| live::catch_up(case, reference, false));
 }
 
 #[test]

@@ -71,6 +71,9 @@ pub struct Trail {
     waits: BTreeSet<Option<u64>>,
     pub has_waited: bool,
     pub has_lookup: bool,
+    /// Whether records have waited in a timer or a left join, or only some for the same watermark. Only then may a backfill
+    /// refuse to join them with a table.
+    pub may_wait_unevenly: bool,
     /// Whether one stage has given records of several waits an order that must be kept.
     pub is_mixed_by_a_stage: bool,
 }
@@ -85,6 +88,7 @@ impl Trail {
     }
 
     fn beside(mut self, other: Trail) -> Trail {
+        self.may_wait_unevenly |= other.may_wait_unevenly || self.releasers != other.releasers;
         self.sources.extend(other.sources);
         self.releasers.extend(other.releasers);
         self.waits.extend(other.waits);
@@ -119,6 +123,8 @@ pub struct Case {
     pub has_late_watermark: bool,
     /// Whether a few records are dated two hours ahead.
     has_wrong_dates: bool,
+    /// Whether every message's timestamp is hours before its record's time.
+    pub has_old_timestamps: bool,
     has_live_records: bool,
 }
 
@@ -157,11 +163,14 @@ struct Builder {
 impl Case {
     pub fn new(seed: u64, mode: Mode) -> Case {
         let (mut rng, is_catch_up) = (Rng::with_seed(seed), matches!(mode, Mode::CatchUp | Mode::StoppedCatchUp));
+        let (parallelism, has_late_watermark) = (rng.u32(1..5), rng.u8(..3) == 0 && is_catch_up);
+        let has_wrong_dates = rng.u8(..4) == 0 && is_catch_up;
         Case {
             seed,
-            parallelism: rng.u32(1..5),
-            has_late_watermark: rng.u8(..3) == 0 && is_catch_up,
-            has_wrong_dates: rng.u8(..4) == 0 && is_catch_up,
+            parallelism,
+            has_late_watermark,
+            has_wrong_dates,
+            has_old_timestamps: mode == Mode::OldTimestamps,
             has_live_records: mode == Mode::History,
         }
     }
@@ -332,7 +341,7 @@ impl Builder {
                 Branch(labelled, pairs.clone().released(number).beside(pairs))
             }
             _ => {
-                let echoed = echo(stream, name, true);
+                let (echoed, trail) = (echo(stream, name, true), Trail { may_wait_unevenly: true, ..trail });
                 Branch(echoed, trail.clone().released(number).beside(trail).through_state())
             }
         }
@@ -364,7 +373,10 @@ impl Builder {
             "sessions" => {
                 timely(name, stream.session_window(name, seconds(4), add, merge)).map(after, |it, _| total(it))
             }
-            _ => echo(stream, name, false),
+            _ => {
+                trail.may_wait_unevenly = true;
+                echo(stream, name, false)
+            }
         };
         Branch(released, trail.released(number))
     }

@@ -185,8 +185,19 @@ pub trait Timekeeping {
     /// answer only guides decisions, so a replay does not ask.
     fn pace(&mut self, all: &Watermarks) -> Pace;
 
-    /// For a source that [merges backlogs](EventTime::merges_backlogs): what its next step is to be told, given all its
-    /// partitions. It is asked after [`pace`](Timekeeping::pace), and the answer is a decision.
+    /// For a source that [merges backlogs](EventTime::merges_backlogs): how far it may read each of its partitions, if a merge
+    /// limits that. A stopping source reads only if one does. It is asked before [`pace`](Timekeeping::pace), as if the next
+    /// step read nothing, and the answer only guides decisions.
+    fn limits(
+        &mut self,
+        all: &Watermarks,
+        unread: (&[super::Unread], &mut dyn super::Ahead),
+        clock_us: u64,
+        is_stopping: bool,
+    ) -> Option<std::collections::BTreeMap<u32, super::Limit>>;
+
+    /// For such a source: what its next step is to be told, given all its partitions. It is asked after
+    /// [`pace`](Timekeeping::pace), and the answer is a decision.
     fn backlog(&mut self, unread: &[super::Unread], clock_us: u64) -> tarn_protocol::Backlog;
 
     /// Whether it holds records in order to merge them, or later tasks may be holding some for it. It is not at rest meanwhile.

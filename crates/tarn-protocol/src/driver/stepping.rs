@@ -33,7 +33,8 @@ pub trait Stepping {
     /// nothing else to do. Otherwise [`run`](Stepping::run) follows at once.
     fn choose(&mut self, primary: Role, offer: Offer) -> Option<Bytes>;
 
-    /// Whether any of a started task's records wait for the answer to a lookup.
+    /// Whether any of a started task's records wait for the answer to a lookup, or it has a part in a merge. It is asked at
+    /// each cut of a stopping job.
     fn awaits_answers(&mut self, primary: Role) -> bool;
 
     /// Rule 14: says that the calls which may write, and have been asked for since it last said, wait until `tick` is settled.

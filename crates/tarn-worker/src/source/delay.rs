@@ -55,7 +55,7 @@ impl WatermarkDelay {
     pub fn apply(&self, actual: Watermark) -> Watermark {
         let lowest = self.held.iter().fold(self.released.lower(actual), |lowest, (_, it)| lowest.lower(*it));
         let own = actual.backlog;
-        let backlog = match self.held.iter().rfind(|(_, it)| it.backlog.is_behind).filter(|_| own != Backlog::NONE) {
+        let backlog = match self.held.iter().rfind(|(_, it)| it.backlog.is_behind) {
             Some(_) if own.is_under_way() => {
                 Backlog { unread_us: own.unread_us.min(Backlog::DELAYED_US), is_behind: true, ..own }
             }
@@ -101,8 +101,6 @@ mod tests {
         delay.note(Watermark::at(101), start);
         delay.note(Watermark::at(102), start + DELAY);
         assert_eq!(delay.apply(Watermark::at(102)).backlog, Backlog { unread_us: Backlog::DELAYED_US, ..read_all });
-        let stopping = Watermark { backlog: Backlog::NONE, ..Watermark::at(102) };
-        assert_eq!(delay.apply(stopping).backlog, Backlog::NONE);
         delay.note(Watermark::at(103), start + DELAY + GRAIN);
         assert_eq!(delay.apply(Watermark::at(103)), Watermark::at(101));
     }

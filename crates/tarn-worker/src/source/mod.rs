@@ -30,7 +30,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 use tarn_connectors::retry::{Backoff, persist};
 use tarn_connectors::{Batch, Error, Input, InputPosition, Landmark, Message};
-use tarn_plan::program::{Fetched, Pace, Share};
+use tarn_plan::program::{Fetched, Limit, Pace, Share};
 use tarn_plan::task_meta::Positions;
 use tarn_protocol::worker::{Backpressure, Offer, Waits};
 use tarn_protocol::{Cause, Halt, Role, Tick, Watermark};
@@ -70,6 +70,8 @@ pub(crate) struct Source {
     _publishing: BackgroundTask,
     _watching: BackgroundTask,
     pace: Pace,
+    /// By partition, during a merge.
+    limits: BTreeMap<u32, Limit>,
     logging: InputLogging,
     /// Only Kafka removes messages that the job has not released.
     load_guard: Option<LoadGuard>,
@@ -179,6 +181,7 @@ impl Source {
             urging_turn: 0,
             _publishing: BackgroundTask::start(&process.stores, publishing),
             pace: Pace::default(),
+            limits: BTreeMap::new(),
             load_guard: process.job.settings.kafka.is_some().then(LoadGuard::default),
             failing: None,
             finds_ends: false,
@@ -320,7 +323,8 @@ impl Source {
         let numbers = later.chain(earlier).map(|(number, _)| *number);
         for number in numbers.filter(|number| self.pace.allows(*number)).collect::<Vec<_>>() {
             let partition = self.partitions.get_mut(&number).expect("it was just listed");
-            let (start, end) = (partition.position, partition.offer(&mut budget_bytes));
+            let limit = self.limits.get(&number).map_or(u64::MAX, |it| it.end);
+            let (start, end) = (partition.position, partition.offer(&mut budget_bytes, limit));
             reads.extend((end > start).then(|| Read { partition: number, start, length: end - start }));
             if budget_bytes == 0 {
                 self.turn = number + 1;
@@ -379,14 +383,14 @@ impl Source {
             is_idle: idle_after.filter(|_| self.found.is_known()).is_some_and(|time| {
                 partition.idle_as_of(if partition.was_idle { Duration::ZERO } else { time }).is_some()
             }),
-            is_at_end: partition.end.get().is_some_and(|end| {
-                let read = reads.iter().find(|read| read.partition == *number);
-                partition.position + read.map_or(0, |read| read.length) >= *end
-            }),
+            is_at_end: partition.end.get().is_some_and(|end| partition.end_of(*number, reads) >= *end),
+            reaches_us: (self.limits.get(number))
+                .filter(|limit| partition.end_of(*number, reads) >= limit.end)
+                .map_or(0, |limit| limit.reaches_us),
         });
         let new = reads.iter().filter(|read| !self.partitions.contains_key(&read.partition));
         let new = new.map(|read| read.partition).chain(self.awaited.keys().copied());
-        let new = new.map(|partition| Share { partition, is_idle: false, is_at_end: false });
+        let new = new.map(|partition| Share { partition, is_idle: false, is_at_end: false, reaches_us: 0 });
         // It is not loaded while it may have partitions that it has not found.
         (self.found.is_known() || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
     }
@@ -614,12 +618,12 @@ impl Partition {
         Some(receipt.window.age(Instant::now().into_std(), claimed))
     }
 
-    /// Where a step would stop if it spent what it could of `budget_bytes` here.
-    fn offer(&mut self, budget_bytes: &mut usize) -> u64 {
+    /// Where a step would stop if it spent what it could of `budget_bytes` here, and read no offset from `limit` on.
+    fn offer(&mut self, budget_bytes: &mut usize, limit: u64) -> u64 {
         self.feed.want();
         while self.batch_bytes(1) < AHEAD_BYTES && self.receive() {}
         for (offset, message, _) in self.unread() {
-            if *budget_bytes == 0 {
+            if *budget_bytes == 0 || offset >= limit {
                 return offset;
             }
             *budget_bytes = budget_bytes.saturating_sub(message.value.len() + 16);

@@ -31,7 +31,7 @@ use tarn_plan::program::{
 };
 use tarn_plan::task_meta::{Began, TaskMeta};
 use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult, Waits};
-use tarn_protocol::{Backlog, Cause, Halt, Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
+use tarn_protocol::{Cause, Halt, Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
 use tarn_runtime::decisions::{Decisions, InputDetail, NO_TIMERS, Read, Timing, decode, foreign};
 use tarn_runtime::job::Instance;
 use tarn_runtime::net::Ban;
@@ -65,6 +65,10 @@ pub(crate) struct TaskRunner {
     delay: Option<WatermarkDelay>,
     /// Whether a source has looked at its partitions since it was last kept from taking a step.
     has_looked: bool,
+    /// Whether any task asks for a merge.
+    hears_merge: bool,
+    /// Whether it was at rest at the last cut of a stop.
+    has_rested: bool,
     began: Began,
     output: StepOutput,
     budget: Budget,
@@ -147,6 +151,8 @@ impl TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
             delay: None,
             has_looked: false,
+            hears_merge: false,
+            has_rested: false,
             parts: Parts::new(meta.begun),
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
@@ -312,8 +318,10 @@ impl TaskRunner {
         Some(format!("the job cannot stop, since records wait for a schema that cannot be registered for {refusal}"))
     }
 
-    pub fn awaits_answers(&self) -> bool {
-        self.stages.awaits_answers() || self.stages.is_merging()
+    /// Asked at each cut of a stopping job.
+    pub fn awaits_answers(&mut self) -> bool {
+        self.has_rested = !(self.stages.awaits_answers() || self.stages.is_merging() || self.hears_merge);
+        !self.has_rested
     }
 
     pub fn asking(&mut self) -> &mut dyn tarn_plan::program::Asking {
@@ -328,7 +336,10 @@ impl TaskRunner {
         let is_stopping = is_stopping || hold.is_some();
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
         // The records that a merge holds are in flight as frames are.
-        let ends_merge = is_stopping && self.stages.is_merging();
+        // The cut at which it has rested may be the last, so it joins a merge only after the next.
+        self.hears_merge = self.timing.is_some() && watermarks.is_any_behind();
+        self.has_rested &= offer.is_stopping;
+        let ends_merge = is_stopping && (self.stages.is_merging() || self.hears_merge && !self.has_rested);
         let has_input = ends_merge || is_stopping && (has_frames || frames_wait || self.stages.has_answers());
         self.precedence.note_offer(is_stopping, has_input, self.firable_us());
         let is_timers_turn = !has_frames && self.must_fire_first();
@@ -341,10 +352,16 @@ impl TaskRunner {
         }
         self.source.iter_mut().for_each(|source| source.follow_checkpoints(&offer));
         watermark = watermark.map(|heard| self.stages.restrain(heard, watermarks));
-        if let Some(source) = self.source.as_mut().filter(|_| self.timing.is_some()) {
+        let mut may_read = !is_stopping;
+        if let (Some(source), Some((event_time, _))) = (&mut self.source, &self.timing) {
+            let limits = event_time.merges_backlogs.then(|| source.unread_in_turn(&[])).and_then(|unread| {
+                self.stages.limits(watermarks, (&unread, source), self.process.clock.unix_us(), is_stopping)
+            });
             watermark = source.set_pace(self.stages.pace(watermarks), &offer);
+            may_read |= ends_merge && limits.is_some();
+            source.set_limits(limits.unwrap_or_default());
         }
-        let room_bytes = if is_stopping { 0 } else { self.room_bytes() };
+        let room_bytes = if may_read { self.room_bytes() } else { 0 };
         let mut reads =
             self.source.as_mut().filter(|_| room_bytes > 0).map_or(Vec::new(), |source| source.choose(room_bytes));
         if let Some(source) = self.source.as_ref().filter(|_| self.stages.screens_messages()) {
@@ -354,11 +371,11 @@ impl TaskRunner {
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
-        let watermark = self.with_backlog(watermark, &reads, clock_us, ends_merge);
+        let watermark = self.with_backlog(watermark, &reads, clock_us);
         let now = Instant::now();
         self.delay.iter_mut().for_each(|delay| delay.looked_at = Some(now));
-        // A stopping job moves no watermark.
-        let release_marks = if ends_merge { Vec::new() } else { self.stages.release_marks(watermarks) };
+        let is_last = ends_merge && watermarks.may_have_ended_for(watermark.unwrap_or_default());
+        let release_marks = if is_last { Vec::new() } else { self.stages.release_marks(watermarks) };
         let (timing, is_news) = self.choose_timing(watermark, release_marks, as_of, &reads, clock_us).unzip();
         self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
@@ -406,26 +423,12 @@ impl TaskRunner {
         Some(encoded.expect("decisions can always be encoded").into_boxed_slice().into())
     }
 
-    /// Gives the step's watermark its part in the merge of a backlog. To end that, sources count as read to their ends.
-    fn with_backlog(
-        &mut self,
-        heard: Option<Watermark>,
-        reads: &[Read],
-        clock_us: u64,
-        ends_merge: bool,
-    ) -> Option<Watermark> {
-        let Some((_, told)) = self.timing.as_ref().filter(|(it, _)| it.merges_backlogs || ends_merge) else {
-            return heard;
-        };
-        let watermark = heard.unwrap_or(told.watermark);
-        let backlog = match &mut self.source {
-            Some(_) if ends_merge => Backlog::NONE,
-            Some(source) => self.stages.backlog(&source.unread(reads), clock_us),
-            // A source that takes no part is at rest, and will say nothing more.
-            None if ends_merge && !watermark.backlog.is_under_way() => Backlog::NONE,
-            None => watermark.backlog,
-        };
-        Some(Watermark { backlog, ..watermark })
+    /// Gives a source's watermark its part in the merge of a backlog.
+    fn with_backlog(&mut self, heard: Option<Watermark>, reads: &[Read], clock_us: u64) -> Option<Watermark> {
+        let timing = self.timing.as_ref().filter(|(it, _)| it.merges_backlogs);
+        let Some((source, (_, told))) = self.source.as_mut().zip(timing) else { return heard };
+        let backlog = self.stages.backlog(&source.unread(reads), clock_us);
+        Some(Watermark { backlog, ..heard.unwrap_or(told.watermark) })
     }
 
     /// Also says whether anything has changed, which is reason enough for a step.
@@ -450,7 +453,7 @@ impl TaskRunner {
         let as_of = as_of.filter(|_| now.watermark.time_us != before.watermark.time_us);
         let shares = now.shares.filter(|shares| Some(shares) != before.shares.as_ref());
         let timed = self.source.as_ref().filter(|_| event_time.is_timed_source);
-        let came_after_us = timed.and_then(|source| source.came_after_us(reads, clock_us));
+        let came_after_us = timed.and_then(|source| source.all_came_after_us(reads, clock_us));
         Some((Timing { shares, as_of, came_after_us, ..now }, is_news))
     }
 

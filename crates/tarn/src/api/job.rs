@@ -5,6 +5,7 @@ use crate::api::time::{Timed, Watermarks, micros, time_of};
 use crate::backfill::SourceFormat;
 use crate::encoding::Data;
 use crate::format::{Decode, Rejected};
+use crate::operators::arrivals::Arrivals;
 use crate::operators::pacing::Pacing;
 use crate::operators::roles::Roles;
 use crate::operators::shuffle::Route;
@@ -184,7 +185,7 @@ impl Job {
                 keeps_rejects,
                 time_of: time_of.clone(),
                 lag_us: watermarks.map_or(0, |watermarks| micros(watermarks.lag)),
-                ahead_max_us: watermarks.map_or(0, |watermarks| micros(watermarks.ahead_max)),
+                arrivals: Arrivals::new(watermarks.map_or(0, |it| micros(it.lag).saturating_add(micros(it.ahead_max)))),
                 has_made_up_times: wiring.graph.has_made_up_times(wiring.setting.vertex),
                 partitions: None,
                 dormant: BTreeSet::new(),

@@ -289,32 +289,17 @@ impl<T: Data, K: 'static> Stream<T, K> {
     fn add_sink(self, stream: &str, format: impl Encode<T>, time_of: Option<fn(&T) -> u64>) {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
-        graph.links.feed_sink(&feed, stream);
-        graph.note_writer(&feed, &format!("stream \"{stream}\""));
         if let Some(remedy) = format.remedy_for_hash_map().filter(|_| has_hash_map::<T>()) {
             graph.mistakes.push(format!(
                 "the records for output \"{stream}\" have a HashMap, whose order a replay cannot repeat, so {remedy}"
             ));
         }
-        let Feed { port, route, stage } = feed;
-        let (id, stream, format) = (graph.output_id(stream), stream.to_owned(), Arc::new(format));
-        graph.vertices[port.vertex.0].sink = true;
+        let (stream, format) = (stream.to_owned(), Arc::new(format));
         let (its_stream, its_format) = (stream.clone(), format.clone());
         graph
             .sink_schemas
             .push(Box::new(move |graph, schemas| drop(its_format.for_task(graph.real_name(&its_stream), schemas))));
-        graph.add_node(port.vertex, Label::After(stage), move |wiring| {
-            let sink = Sink {
-                keyed: route.is_keyed(),
-                id,
-                stream: wiring.graph.real_name(&stream).to_owned(),
-                format: SinkFormat::new(&format, &stream, wiring),
-                time_of,
-                draft: Default::default(),
-                has_siblings: wiring.graph.paths.writer_count(&format!("stream \"{stream}\""), port.vertex) > 1,
-            };
-            Roles::receiver(wiring.reader(port), sink)
-        });
+        add_writer(graph, feed, stream, format, time_of);
     }
 
     pub(crate) fn new(graph: &Rc<RefCell<Graph>>, feeds: Vec<Feed<T>>) -> Self {
@@ -382,4 +367,37 @@ impl<T: Data, K: 'static> Stream<T, K> {
         graph.ports.stateful.extend(graph.succession.state.contains_key(stage).then_some(port.number));
         Stream::new(&self.graph, vec![Feed { port, route: input.route.onward(), stage: stage.to_owned() }])
     }
+}
+
+/// Writes the records of `feed` to `stream`, in the same tasks as the branches whose order they must keep.
+fn add_writer<T: Data, F: Encode<T>>(
+    graph: &mut Graph,
+    feed: Feed<T>,
+    stream: String,
+    format: Arc<F>,
+    time_of: Option<fn(&T) -> u64>,
+) {
+    let (id, output) = (graph.output_id(&stream), format!("stream \"{stream}\""));
+    let feed = graph.follow_writers(feed, &output);
+    let (port, keyed) = (feed.port, feed.route.is_keyed());
+    graph.links.feed_sink(&feed, &stream);
+    let (its_feed, its_stream, its_format, its_output) = (feed.clone(), stream.clone(), format.clone(), output.clone());
+    let node = graph.add_sink_node(port.vertex, Label::After(feed.stage.clone()), move |wiring| {
+        let sink = Sink {
+            keyed,
+            id,
+            stream: wiring.graph.real_name(&its_stream).to_owned(),
+            format: SinkFormat::new(&its_format, &its_stream, wiring),
+            time_of,
+            draft: Default::default(),
+            has_siblings: wiring.graph.paths.writer_count(&its_output, port.vertex) > 1,
+        };
+        Roles::receiver(wiring.reader(port), sink)
+    });
+    let rewriter = move |graph: &mut Graph| {
+        graph.remove_sink_node(port.vertex, node);
+        graph.links.forget_sink(&its_feed, &stream);
+        add_writer(graph, its_feed, stream, format, time_of);
+    };
+    graph.note_writer(&feed, &output, Some(Box::new(rewriter))).into_iter().for_each(|follow| follow(graph));
 }

@@ -75,7 +75,11 @@ pub(super) fn vet(graph: &Graph, setup: &Setup) -> Result<BTreeMap<String, Strin
                 return Err(refusal(what, "Join before the sort or the window"));
             }
             let own = graph.renumbered[vertex.0];
-            if !senders(graph, own, &ports.up_to(*changes)).is_disjoint(&senders(graph, own, &before)) {
+            // A frame waits whole, so it cannot also bring records, or changes for a join whose records have not waited.
+            let is_prompt = |it: &&Join| !ports.up_to_barred(it.records, is_table).iter().any(is_released);
+            let prompt = ports.joins.iter().filter(is_prompt).flat_map(|it| ports.up_to(it.changes));
+            let at_once = BTreeSet::from_iter(prompt.chain(before.iter().copied()));
+            if !senders(graph, own, &ports.up_to(*changes)).is_disjoint(&senders(graph, own, &at_once)) {
                 return Err(refusal(
                     "records that have waited for the watermark",
                     "Join before the sort or the window",

@@ -59,9 +59,9 @@ impl Lanes {
     /// Whether a record that has come from a task of `from` must be [held](Self::hold).
     #[inline]
     pub fn must_hold(&self, step: &Step<'_>, (from, Place { lane, moment }): (VertexId, Place), key: &[u8]) -> bool {
-        let lane = self.lanes.get(&(from, lane));
+        let (number, lane) = (lane, self.lanes.get(&(from, lane)));
         match moment.time_us {
-            0 => lane.is_some(),
+            0 => lane.is_some() || self.lane_with_key(from, number, key).is_some(),
             // Every key's records follow a broadcast, which has none.
             time_us if moment.due_us == 0 && is_beside_history(step, time_us) => {
                 lane.is_some_and(|lane| lane.may_have(key) || lane.may_have(&[]))
@@ -70,13 +70,24 @@ impl Lanes {
         }
     }
 
+    /// A lane in which a record with this key waits, from the same task or partition as `lane`. That is `lane` itself if it can be.
+    fn lane_with_key(&self, from: VertexId, lane: u64, key: &[u8]) -> Option<u64> {
+        let last_way = self.lanes.range(..=(from, u64::MAX)).next_back().filter(|(it, _)| it.0 == from)?.0.1;
+        let siblings = (0..=last_way >> u32::BITS).map(|way| way << u32::BITS | u64::from(lane as u32));
+        std::iter::once(lane).chain(siblings).find(|it| self.lanes.get(&(from, *it)).is_some_and(|it| it.may_have(key)))
+    }
+
     pub fn hold(
         &mut self,
         step: &Step<'_>,
-        (from, Place { lane, mut moment }): (VertexId, Place),
+        (from, Place { mut lane, mut moment }): (VertexId, Place),
         inlet: usize,
         (key, record, lineage): (&[u8], &[u8], Lineage),
     ) {
+        // A live record waits for no merge, but it must not pass an earlier result of its key that came by another way.
+        if moment.time_us == 0 {
+            lane = self.lane_with_key(from, lane, key).unwrap_or(lane);
+        }
         // A step is told a watermark only once earlier steps have taken all the frames before it.
         let Watermark { time_us, loaded, read_us, backlog, .. } = step.input.watermark;
         let watermark_us = moment.watermark_us.max(time_us).min(moment.due_us.wrapping_sub(1));
@@ -129,6 +140,9 @@ impl Lanes {
         self.has_due = !heads.is_empty();
         self.lanes.retain(|_, lane| lane.first().is_some());
         step.input.watermark = self.hold_back(step.input.watermark);
+        let before_us = |it: &Waiting| it.moment.due_us.checked_sub(1).unwrap_or(it.moment.watermark_us);
+        let held_us = self.lanes.values().filter_map(Lane::first).map(before_us);
+        step.moments.passed_on_us = held_us.fold(step.moments.passed_on_us, u64::min);
         if self.lanes.values().map(|lane| lane.unstored_bytes).sum::<usize>() > self.unstored_bytes_max {
             self.store(step.rows.unwatched())?;
         }

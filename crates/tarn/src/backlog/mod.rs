@@ -5,6 +5,8 @@
 //! give each record a *moment*, and say in their [watermarks](tarn_protocol::Backlog) how far their unread input has come
 //! ([`reading`]). Each task on the way holds such records back until no earlier one is unread ([`lanes`]).
 //!
+//! The sources read up to one time, and none beyond it ([`horizon`]). So a stop has a point at which nothing is held.
+//!
 //! What a watermark releases, as from a sort or a window, has the moment at which a prompt watermark would have done so. Any
 //! jump of the watermark would upset that order, so these records are merged always, and not only in a backlog ([`ways`]).
 //!
@@ -12,6 +14,7 @@
 //! that could have come about without it, and a wrong moment can cost nothing but the benefit. A live record has no
 //! moment, and waits for nothing but its lane.
 
+pub(crate) mod horizon;
 mod lane;
 pub(crate) mod lanes;
 pub(crate) mod reading;
@@ -28,12 +31,12 @@ use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tarn_plan::program::BEHIND_AFTER;
+use tarn_plan::program::{BEHIND_AFTER, StepInput};
 use tarn_protocol::{Backlog, BacklogCause, VertexId, Watermark};
 use ways::Ways;
 
 /// How many neighbours decide on the time at a place in a lane. Under half of them may have any time at all.
-const NEIGHBOURS: usize = 15;
+pub(crate) const NEIGHBOURS: usize = 15;
 
 /// A record's time, if the record is of the type that the function takes.
 pub(crate) type AnyTimeOf = Arc<dyn Fn(&dyn Any) -> Option<u64> + Send + Sync>;
@@ -66,6 +69,10 @@ pub(crate) struct Moments<'a> {
     releases: Option<&'a Releases>,
     /// The step's watermark, before any held record has lowered it.
     told: Watermark,
+    /// All that a watermark of this time releases has come to the task.
+    arrived_us: u64,
+    /// The same has left its lanes.
+    pub passed_on_us: u64,
     /// In a source, the partition that the step is at, and the times that it has read there.
     run: (u32, reading::Times),
 }
@@ -78,8 +85,11 @@ pub(crate) struct Releases {
 }
 
 impl<'a> Moments<'a> {
-    pub fn new(told: Watermark, releases: Option<&'a Releases>) -> Moments<'a> {
-        Moments { told, releases, ..Moments::default() }
+    pub fn new(input: &StepInput<'_>, releases: Option<&'a Releases>) -> Moments<'a> {
+        // The task's own stages release only as far as its watermark, which may wait for another branch of a sender.
+        let mark_us = input.release_marks.iter().min().filter(|_| releases.is_none());
+        let arrived_us = input.watermark.time_us.max(mark_us.copied().unwrap_or(0));
+        Moments { told: input.watermark, arrived_us, passed_on_us: arrived_us, releases, ..Moments::default() }
     }
 
     pub fn set(&mut self, input: usize, moment: Moment) {
@@ -153,7 +163,7 @@ impl Place {
         let sender = tag.rank.input().and_then(|it| step.input.messages.get(it)).map_or(task, |it| it.partition);
         let releaser = step.moments.releases.and_then(|it| it.stations.get(&step.keys.releaser(tag.key)?));
         let (way, moment) = (ways.of(releaser.copied()), Moment::of(step, tag));
-        let is_passed = ways.may_be_released && moment.due_us <= step.moments.told.time_us;
+        let is_passed = ways.may_be_released && moment.due_us <= step.moments.arrived_us;
         Place {
             lane: way << u32::BITS | u64::from(sender),
             moment: if is_passed { moment } else { moment.without_due(step) },
@@ -199,6 +209,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             Some(home) => {
                 let parallelism = graph.vertices[home.0].parallelism;
                 let next = graph.add_vertex(Vertex { parallelism, ..Vertex::default() });
+                graph.paths.note_unasked(next);
                 Stream::new(&self.graph, vec![Flow::new(feeds).place_in(graph, next)])
             }
             None => self.clone(),

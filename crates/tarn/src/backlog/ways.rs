@@ -99,7 +99,7 @@ impl Releasers {
     }
 
     pub fn marks(&self, all: &Watermarks) -> Vec<u64> {
-        let time_us = |vertex: &VertexId| all.of(&[*vertex]).map_or(0, |it| it.time_us);
+        let time_us = |vertex: &VertexId| all.of(&[*vertex]).map_or(0, |it| it.backlog.released_us);
         self.0.iter().map(|(_, peers)| peers.iter().map(time_us).min().unwrap_or(0)).collect()
     }
 

@@ -3,6 +3,7 @@
 //! Given the same state and the same step, an operator must do the same thing, whether it was restored a moment ago or
 //! has run for hours. So nothing here may depend on when cuts were taken, or on the order of a hash map.
 
+pub(crate) mod arrivals;
 pub(crate) mod as_of;
 pub(crate) mod batch;
 pub(crate) mod broadcast;

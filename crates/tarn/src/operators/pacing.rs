@@ -25,7 +25,8 @@ pub(crate) struct Pacing {
     predecessors: Vec<VertexId>,
     /// The sources whose records are sorted together with its own, itself among them. If none, it is not aligned.
     group: Vec<VertexId>,
-    group_us: u64,
+    /// Their watermark.
+    pub group_us: u64,
     /// By partition. It is lost with the primary, and a new one may read as much again.
     leads: BTreeMap<u32, Lead>,
 }

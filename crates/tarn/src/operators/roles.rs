@@ -10,7 +10,8 @@ use crate::step::pipe::Reader;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use tarn_plan::program::{Pace, Unread};
+use tarn_connectors::Message;
+use tarn_plan::program::{Ahead, Limit, Pace, Unread};
 use tarn_protocol::{Backlog, Tick, Watermark, Watermarks};
 
 /// An operator, which each of its roles refers to.
@@ -58,6 +59,21 @@ pub(crate) trait Reading {
     fn partition_watermarks(&self) -> BTreeMap<u32, Watermark>;
 
     fn dormant_partitions(&self) -> BTreeSet<u32>;
+
+    /// The time up to which its next step may read, if a merge limits that.
+    fn horizon_us(&mut self, all: &Watermarks, unread: &[Unread], is_stopping: bool) -> Option<u64>;
+
+    /// Where that time is in each partition. It runs the job's own code.
+    fn limits(
+        &mut self,
+        horizon_us: u64,
+        unread: (&[Unread], &mut dyn Ahead),
+        can_decode: &mut dyn FnMut(Message<'_>) -> bool,
+        clock_us: u64,
+    ) -> BTreeMap<u32, Limit>;
+
+    /// Whether it has read up to a horizon, in a merge that it has not left.
+    fn is_merging(&self) -> bool;
 
     fn pace(&mut self, all: &Watermarks) -> Pace;
 

@@ -1,28 +1,31 @@
 //! Decodes a source task's messages, and makes its watermark.
 
+use super::arrivals::{Arrivals, Bounds};
 use super::pacing::Pacing;
 use super::roles::{Reading, Shared};
 use super::time_unit::{EarlyTimes, is_early, is_in_another_unit, refusal};
 use super::{Bequest, Operator, Restore};
 use crate::backfill::boundary::Boundary;
+use crate::backlog::NEIGHBOURS;
+use crate::backlog::horizon::Glimpse;
 use crate::backlog::reading::BacklogReader;
 use crate::dead_letter;
 use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
 use crate::format::{Decode, Message, Rejected};
 use crate::step::Step;
-use crate::step::fault::{Fault, Result};
+use crate::step::fault::{Fault, Result, catch};
 use crate::step::fusion::Held;
 use crate::step::lineage::Lineage;
 use crate::step::pipe::{Pipe, Rank, Tag};
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::MESSAGE_BYTES_MAX;
 use tarn_connectors::local::packed;
-use tarn_plan::program::{Fetched, Pace, Share, Unread};
+use tarn_plan::program::{Ahead, Fetched, Limit, Pace, Share, Unread};
 use tarn_protocol::{Backlog, Watermark, Watermarks};
 use tarn_state::State;
 
@@ -42,8 +45,7 @@ pub(crate) struct Source<T, F> {
     pub time_of: Option<TimeOf<T>>,
     /// How far behind that the watermark is that the record gives its partition.
     pub lag_us: u64,
-    /// How far that watermark may be ahead of the record's [arrival](came_us), and still count.
-    pub ahead_max_us: u64,
+    pub arrivals: Arrivals,
     pub has_made_up_times: bool,
     /// Each partition's watermark, once it is known which partitions the task has.
     pub partitions: Option<BTreeMap<u32, Watermark>>,
@@ -55,13 +57,21 @@ pub(crate) struct Source<T, F> {
     pub boundary: Option<Boundary>,
 }
 
-/// Its partitions, whether its turn has come, and which partitions are dormant. Its [`EarlyTimes`] follow, and then
-/// its [`Boundary`], if it has one.
+/// Its partitions, whether its turn has come, and which partitions are dormant. Its [`EarlyTimes`] follow, then its
+/// [`Notes`], and then its [`Boundary`], if it has one.
 type Meta = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
 
 /// A partition's watermark in a meta. It has no read mark.
 type StoredWatermark = (u64, bool, u8);
-type StoredMeta = (Option<BTreeMap<u32, StoredWatermark>>, bool, BTreeSet<u32>, EarlyTimes);
+type StoredMeta = (Option<BTreeMap<u32, StoredWatermark>>, bool, BTreeSet<u32>, EarlyTimes, Notes);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Notes {
+    /// See [`Arrivals::agreement`].
+    agreement: BTreeMap<u32, i64>,
+    /// See [`BacklogReader::read_to_us`].
+    read_to_us: u64,
+}
 
 fn stored(partitions: &BTreeMap<u32, Watermark>) -> BTreeMap<u32, StoredWatermark> {
     partitions.iter().map(|(partition, it)| (*partition, (it.time_us, it.is_idle, it.loaded))).collect()
@@ -73,13 +83,15 @@ fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Waterma
 }
 
 /// A meta of stored format 19 ends before the early times.
-fn read_meta(bytes: &[u8]) -> Result<(Meta, EarlyTimes, Option<Boundary>)> {
+fn read_meta(bytes: &[u8]) -> Result<(Meta, EarlyTimes, Notes, Option<Boundary>)> {
     let ((partitions, has_started, dormant), rest): ((Option<_>, _, _), _) = postcard::take_from_bytes(bytes)?;
     let meta: Meta = (partitions.map(restored), has_started, dormant);
     let is_in_1970 = meta.0.iter().flatten().any(|(_, watermark)| is_early(watermark.time_us));
     let assumed = if is_in_1970 { EarlyTimes::MadeUp } else { EarlyTimes::None };
     let (early_times, rest) = if rest.is_empty() { (assumed, rest) } else { postcard::take_from_bytes(rest)? };
-    Ok((meta, early_times, Boundary::restore(rest)?))
+    let has_notes = matches!(early_times, EarlyTimes::CheckedWithNotes);
+    let (notes, rest) = if has_notes { postcard::take_from_bytes(rest)? } else { (Notes::default(), rest) };
+    Ok((meta, early_times, notes, Boundary::restore(rest)?))
 }
 
 pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
@@ -91,6 +103,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         if !self.pacing.has_started {
             self.await_turn(step.input.watermark);
         }
+        self.weigh_first_timestamps(step);
         let mut rejects = self.rejects.write();
         let (key, messages) = (step.keys.add(&[]), step.input.messages);
         if !self.dormant.is_empty() {
@@ -124,14 +137,23 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                         let place = format!("offset {offset} of partition {partition} of stream \"{stream}\"");
                         return Err(Fault::of_record(refusal(&place, event_us)));
                     }
-                    let is_ahead = |event_us: u64| {
-                        event_us.saturating_sub(self.lag_us) > came_us(step, fetched).saturating_add(self.ahead_max_us)
-                    };
-                    let is_from_future = event_us.is_some_and(is_ahead);
+                    let (mut came_too_soon_us, clock_us) = (None, step.input.clock_us);
+                    let before_us = || watermark_us(&self.partitions, partition);
+                    if let Some(event_us) = event_us {
+                        let after_us = step.input.came_after_us;
+                        let bounds = Bounds { after_us, watermark_us: after_us.map_or(0, |_| before_us()), clock_us };
+                        let vote = self.arrivals.vote(fetched, event_us, clock_us);
+                        let agreement = self.arrivals.agreement.entry(partition).or_default();
+                        let agreement = std::mem::replace(agreement, *agreement + vote);
+                        came_too_soon_us = self.arrivals.came_too_soon_us(fetched, event_us, bounds, agreement);
+                    }
+                    let is_from_future = came_too_soon_us.is_some();
                     if let Some((backlog, index)) = self.backlog.as_ref().zip(tag.rank.input()) {
-                        let before = self.partitions.as_ref().and_then(|partitions| partitions.get(&partition));
-                        let moment_us = if is_from_future { Some(came_us(step, fetched)) } else { event_us };
-                        backlog.borrow_mut().note(step, index, &record, moment_us, before.map_or(0, |it| it.time_us));
+                        // A horizon may leave a partition's first message alone in its step, when the others have come to its time.
+                        let is_vouched_for =
+                            || before_us() == 0 && event_us <= Some(step.input.watermark.backlog.horizon_us);
+                        let moment_us = came_too_soon_us.filter(|_| !is_vouched_for()).or(event_us);
+                        backlog.borrow_mut().note(step, index, &record, moment_us, before_us());
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -170,16 +192,20 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             Ok(())
         })?;
         drop(rejects);
+        shares.into_iter().for_each(|shares| self.note_reached(shares));
         shares.into_iter().for_each(|shares| self.note_loaded(shares));
+        self.backlog.iter().for_each(|backlog| backlog.borrow_mut().end_step(step));
         step.watermark = Watermark { read_us: step.input.watermark.read_us, ..self.watermark() };
         Ok(())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let ((partitions, has_started, dormant), _, boundary) =
+        let ((partitions, has_started, dormant), _, notes, boundary) =
             if from.meta.is_empty() { Default::default() } else { read_meta(from.meta)? };
         (self.partitions, self.dormant, self.boundary) = (partitions, dormant, boundary);
         self.pacing.has_started |= has_started;
+        self.arrivals.agreement = notes.agreement;
+        self.backlog.iter().for_each(|backlog| backlog.borrow_mut().read_to_us = notes.read_to_us);
         Ok(())
     }
 
@@ -189,7 +215,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { meta, portion, state, .. }: Bequest<'_>) -> Result<()> {
-        let ((former, had_started, dormant), early_times, boundary) = read_meta(meta)?;
+        let ((former, had_started, dormant), early_times, notes, boundary) = read_meta(meta)?;
+        let is_own = |(partition, _): &(u32, i64)| partition % portion.parallelism == portion.index;
+        self.arrivals.agreement.extend(notes.agreement.into_iter().filter(is_own));
         if let Some(boundary) = boundary {
             self.boundary = Some(boundary.inherit(state, self.boundary.take())?);
         }
@@ -210,9 +238,12 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let has_meta = self.partitions.is_some() || self.pacing.turn.number > 0;
-        let meta: StoredMeta =
-            (self.partitions.as_ref().map(stored), self.pacing.has_started, self.dormant.clone(), EarlyTimes::Checked);
+        let read_to_us = self.backlog.as_ref().map_or(0, |it| it.borrow().read_to_us);
+        let notes = Notes { agreement: self.arrivals.agreement.clone(), read_to_us };
+        let has_notes = read_to_us > 0 || !notes.agreement.is_empty();
+        let has_meta = self.partitions.is_some() || self.pacing.turn.number > 0 || has_notes;
+        let (partitions, dormant) = (self.partitions.as_ref().map(stored), self.dormant.clone());
+        let meta: StoredMeta = (partitions, self.pacing.has_started, dormant, EarlyTimes::CheckedWithNotes, notes);
         Ok(match &mut self.boundary {
             Some(boundary) => [postcard::to_stdvec(&meta)?, boundary.cut(state)?].concat(),
             None if has_meta => postcard::to_stdvec(&meta)?,
@@ -221,7 +252,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 }
 
-impl<T, F> Reading for Source<T, F> {
+impl<T: Data, F: Decode<T>> Reading for Source<T, F> {
     fn partition_watermarks(&self) -> BTreeMap<u32, Watermark> {
         self.time_of.as_ref().and(self.partitions.clone()).unwrap_or_default()
     }
@@ -234,15 +265,57 @@ impl<T, F> Reading for Source<T, F> {
         self.dormant.clone()
     }
 
+    fn horizon_us(&mut self, all: &Watermarks, unread: &[Unread], is_stopping: bool) -> Option<u64> {
+        let unread = if self.pacing.has_started { unread } else { &[] };
+        self.backlog.as_ref()?.borrow_mut().hear(all, unread, is_stopping).filter(|_| self.pacing.has_started)
+    }
+
+    fn limits(
+        &mut self,
+        horizon_us: u64,
+        (unread, ahead): (&[Unread], &mut dyn Ahead),
+        can_decode: &mut dyn FnMut(tarn_connectors::Message<'_>) -> bool,
+        clock_us: u64,
+    ) -> BTreeMap<u32, Limit> {
+        let mut backlog = self.backlog.as_ref().expect("it has a horizon").borrow_mut();
+        let later_time_of = backlog.time_of.clone();
+        let mut glimpse = |fetched: &Fetched<'_>, after_us| {
+            if !fetched.is_truncated && !can_decode(fetched.message) {
+                return Glimpse::NotYet;
+            }
+            let Some(time_of) = &self.time_of else {
+                let own_us = later_time_of.as_ref().map(|time_of| self.peek(fetched, |record| time_of(record)));
+                return Glimpse::of_untimed(own_us, fetched, clock_us);
+            };
+            let Some(event_us) = self.peek(fetched, |record| time_of(record)) else { return Glimpse::Timeless };
+            let bounds = Bounds { after_us, watermark_us: watermark_us(&self.partitions, fetched.partition), clock_us };
+            let came_us = |agreement| self.arrivals.came_too_soon_us(fetched, event_us, bounds, agreement);
+            match self.arrivals.agreement.get(&fetched.partition) {
+                Some(agreement) => came_us(*agreement).map_or(Glimpse::Counted(event_us), Glimpse::Uncounted),
+                // Until a step has weighed the partition's timestamps, neighbours must outvote a wrong date.
+                None => came_us(0).map_or(Glimpse::Counted(event_us), |_| Glimpse::Uncounted(event_us.min(clock_us))),
+            }
+        };
+        let holds_sort =
+            |partition| self.partitions.iter().filter_map(|it| it.get(&partition)).any(|it| self.pacing.waits_for(it));
+        backlog.limits(horizon_us, (unread, ahead), (&mut glimpse, &holds_sort), clock_us)
+    }
+
+    fn is_merging(&self) -> bool {
+        self.backlog.as_ref().is_some_and(|it| it.borrow().read_to_us > 0)
+    }
+
     fn pace(&mut self, all: &Watermarks) -> Pace {
         let none = BTreeMap::new();
         let partitions = self.partitions.as_ref().unwrap_or(&none);
-        let (mut pace, ahead) =
-            (self.pacing.pace(all, partitions), self.backlog.as_ref().map(|it| it.borrow_mut().pace(all)));
-        if let Pace::Reading { paused } = &mut pace {
+        let mut pace = self.pacing.pace(all, partitions);
+        if let (Pace::Reading { paused }, Some(backlog)) = (&mut pace, &self.backlog) {
             // Or else a sort and the merge could each pause the partition that the other waits for.
+            if backlog.borrow().holds_back(self.pacing.group_us) {
+                paused.clear();
+            }
             let can_wait = |partition: &u32| partitions.get(partition).is_none_or(|it| !self.pacing.waits_for(it));
-            paused.extend(ahead.into_iter().flatten().filter(can_wait));
+            paused.extend(backlog.borrow_mut().pace().into_iter().filter(can_wait));
         }
         pace
     }
@@ -252,7 +325,37 @@ impl<T, F> Reading for Source<T, F> {
     }
 }
 
-impl<T, F> Source<T, F> {
+impl<T: Data, F: Decode<T>> Source<T, F> {
+    /// What `look` gives for a message's record. If either fails, it does so again in the step that reads the message.
+    fn peek<U>(&self, fetched: &Fetched<'_>, look: impl FnOnce(&T) -> U) -> Option<U> {
+        let decoded = || decode_again(&*self.format, fetched).map(|record| look(&record));
+        (!fetched.is_truncated).then(|| catch(|| Ok(decoded())).ok().flatten())?
+    }
+
+    /// A partition's first timestamp has none before it to go by, so those after it count too.
+    fn weigh_first_timestamps(&mut self, step: &Step<'_>) {
+        let Some(time_of) = self.time_of.as_ref().filter(|_| step.input.came_after_us.is_some()) else { return };
+        for run in step.input.messages.chunk_by(|one, next| one.partition == next.partition) {
+            if !self.arrivals.agreement.contains_key(&run[0].partition) {
+                let vote = |it| Some(self.arrivals.vote(it, self.peek(it, |it| time_of(it))?, step.input.clock_us));
+                if vote(&run[0]) == Some(-1) {
+                    let agreement = run[1..].iter().take(NEIGHBOURS).filter_map(vote).sum();
+                    self.arrivals.agreement.insert(run[0].partition, agreement);
+                }
+            }
+        }
+    }
+
+    /// The message before which a merge has stopped will move its partition's watermark at least this far.
+    fn note_reached(&mut self, shares: &[Share]) {
+        for &Share { partition, reaches_us, .. } in shares.iter().filter(|it| it.reaches_us > 0) {
+            let watermark = self.partitions.get_or_insert_default().entry(partition).or_default();
+            if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
+                watermark.time_us = watermark.time_us.max(reaches_us.saturating_sub(self.lag_us));
+            }
+        }
+    }
+
     fn follow(&mut self, shares: &[Share]) {
         self.dormant.extend(shares.iter().filter(|share| share.is_idle).map(|share| share.partition));
         let old = self.partitions.take().unwrap_or_default();
@@ -303,12 +406,8 @@ impl<T, F> Source<T, F> {
     }
 }
 
-/// What the job's clock showed when a message came. To read it later must not make its event time more credible.
-#[inline]
-fn came_us(step: &Step<'_>, fetched: &Fetched<'_>) -> u64 {
-    let Some(after_us) = step.input.came_after_us else { return step.input.clock_us };
-    let written_us = fetched.message.timestamp_ms.map(|it| it.saturating_mul(1000)).filter(|it| !is_early(*it));
-    written_us.unwrap_or(u64::MAX).max(after_us).min(step.input.clock_us)
+fn watermark_us(partitions: &Option<BTreeMap<u32, Watermark>>, partition: u32) -> u64 {
+    partitions.as_ref().and_then(|partitions| partitions.get(&partition)).map_or(0, |it| it.time_us)
 }
 
 fn is_loaded(watermark: &Watermark) -> bool {

@@ -61,9 +61,11 @@ pub(crate) enum EarlyTimes {
     One(u64),
     /// Several that were taken for made up, as stored formats 24 and 25 noted it.
     UpTo(u64),
-    /// Only such as today's rule allows. Nothing else is written any more.
+    /// Only such as today's rule allows.
     #[default]
     Checked,
+    /// The same, in a meta that goes on with the notes of stored format 29. Nothing else is written any more.
+    CheckedWithNotes,
 }
 
 impl EarlyTimes {
@@ -73,7 +75,7 @@ impl EarlyTimes {
     pub fn check_heir(self, stream: &str, watermarks_us: &[u64], lag_us: u64) -> Result<()> {
         let mut latest_us = watermarks_us.iter().filter(|it| **it > 0).map(|it| it.saturating_add(lag_us));
         let has_early_times = match self {
-            EarlyTimes::Checked => false,
+            EarlyTimes::Checked | EarlyTimes::CheckedWithNotes => false,
             EarlyTimes::None | EarlyTimes::One(_) => latest_us.any(is_in_another_unit),
             EarlyTimes::MadeUp | EarlyTimes::UpTo(_) => latest_us.min().is_none_or(is_early),
         };

@@ -27,7 +27,12 @@ pub(crate) struct Paths {
     to_ports: BTreeMap<usize, BTreeSet<Path>>,
     /// By the output that they write.
     writers: BTreeMap<String, Vec<Writer>>,
+    /// The vertices that nothing in the job's code asks for. A branch that stays behind one cannot be told to follow.
+    unasked: BTreeSet<VertexId>,
 }
+
+/// Takes a sink out of its vertex, and adds it again.
+pub(crate) type Rewriter = Box<dyn FnOnce(&mut Graph) + Send + Sync>;
 
 /// A sink.
 struct Writer {
@@ -36,9 +41,16 @@ struct Writer {
     stage: String,
     /// There are none unless its records have keys.
     paths: BTreeSet<Path>,
+    /// If it could follow another branch.
+    rewriter: Option<Rewriter>,
 }
 
 impl Path {
+    /// The next vertex that a related path has moved to, if it has come the same way so far.
+    fn next_towards(&self, other: &Path) -> Option<VertexId> {
+        other.vertices.strip_prefix(&self.vertices[..]).filter(|_| self.origin == other.origin)?.first().copied()
+    }
+
     /// Why its records cannot keep their order among those of a related path, if they cannot, and a remedy.
     fn flaw_beside(&self, other: &Path) -> Option<String> {
         let (flaw, remedy) = match self.lookups.symmetric_difference(&other.lookups).next() {
@@ -90,6 +102,16 @@ impl Paths {
         self.to_ports.remove(&feed.port.number);
     }
 
+    pub fn note_unasked(&mut self, vertex: VertexId) {
+        self.unasked.insert(vertex);
+    }
+
+    /// The vertex that was [not asked for](Self::note_unasked), to which the records of one sink must follow those of another.
+    fn unasked_step(&self, own: &BTreeSet<Path>, others: &BTreeSet<Path>) -> Option<VertexId> {
+        let steps = own.iter().flat_map(|own| others.iter().filter_map(|other| own.next_towards(other)));
+        steps.into_iter().find(|vertex| self.unasked.contains(vertex))
+    }
+
     /// How many sinks of `vertex` write `output`.
     pub fn writer_count(&self, output: &str, vertex: VertexId) -> usize {
         self.writers[output].iter().filter(|writer| writer.vertex == vertex).count()
@@ -127,10 +149,26 @@ impl Graph {
         has_moved
     }
 
-    /// Notes that the records of `feed` are written to `output`, where they join those of its other sinks.
-    pub fn note_writer<T>(&mut self, feed: &Feed<T>, output: &str) {
+    /// Has records that are to be written to `output` follow those of its other sinks, to tasks that the plan alone has added.
+    pub fn follow_writers<T: Data>(&mut self, mut feed: Feed<T>, output: &str) -> Feed<T> {
+        while let Some(writers) = self.paths.writers.get(output).filter(|_| feed.route.is_keyed())
+            && let Some(vertex) =
+                writers.iter().find_map(|it| self.paths.unasked_step(&self.paths.of(&feed), &it.paths))
+        {
+            feed = feed.move_to(self, vertex);
+        }
+        feed
+    }
+
+    /// Notes that the records of `feed` are written to `output`, where they join those of its other sinks. Gives what has
+    /// those that have stayed behind [follow](Self::follow_writers).
+    #[must_use]
+    pub fn note_writer<T>(&mut self, feed: &Feed<T>, output: &str, rewriter: Option<Rewriter>) -> Vec<Rewriter> {
         let paths = if feed.route.is_keyed() { self.paths.of(feed) } else { BTreeSet::new() };
-        let writers = self.paths.writers.entry(output.to_owned()).or_default();
+        let mut writers = self.paths.writers.remove(output).unwrap_or_default();
+        let must_follow =
+            |it: &mut Writer| it.rewriter.is_some() && self.paths.unasked_step(&it.paths, &paths).is_some();
+        let followers = Vec::from_iter(writers.extract_if(.., must_follow).filter_map(|it| it.rewriter));
         let describe = |writer: &Writer| {
             let pairs = paths.iter().flat_map(|own| writer.paths.iter().map(move |other| (own, other)));
             let flaw = pairs
@@ -140,14 +178,15 @@ impl Graph {
             Some(format!("the branches after \"{earlier}\" and \"{own}\" cannot keep their order in {output}, {flaw}"))
         };
         self.mistakes.extend(writers.iter().find_map(describe));
-        writers.push(Writer { vertex: feed.port.vertex, stage: feed.stage.clone(), paths });
+        writers.push(Writer { vertex: feed.port.vertex, stage: feed.stage.clone(), paths, rewriter });
+        self.paths.writers.insert(output.to_owned(), writers);
+        followers
     }
 
     /// Moves one of `feeds` to the next vertex that one of `others` has moved to, if it has come the same way so far.
     fn follow<T: Data, U>(&mut self, feeds: &mut [Feed<T>], others: &[Feed<U>]) -> bool {
         for feed in feeds {
-            let onward =
-                |(own, other, _): &(Path, Path, _)| other.vertices.strip_prefix(&own.vertices[..])?.first().copied();
+            let onward = |(own, other, _): &(Path, Path, _)| own.next_towards(other);
             if let Some(vertex) = self.paths.related(feed, others).iter().find_map(onward) {
                 *feed = feed.clone().move_to(self, vertex);
                 return true;

@@ -93,6 +93,7 @@ pub(crate) struct Graph {
     pub forgetting: Vec<VertexId>,
     pub backfill: crate::backfill::Notes,
     port_count: usize,
+    sink_count: usize,
 }
 
 #[derive(Default)]
@@ -142,6 +143,8 @@ pub(crate) struct Edge {
 pub(crate) struct Node {
     pub label: Label,
     pub operator: Recipe<Roles>,
+    /// If it writes a stream, its number among the job's sinks.
+    sink: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -192,7 +195,26 @@ impl Graph {
         recipe: impl Fn(&mut Wiring) -> O + Send + Sync + 'static,
     ) {
         let operator: Recipe<Roles> = Box::new(move |wiring| recipe(wiring).into());
-        self.vertices[vertex.0].nodes.push(Node { label, operator });
+        self.vertices[vertex.0].nodes.push(Node { label, operator, sink: None });
+    }
+
+    /// The same for a node that writes a stream. Gives a number for it.
+    pub fn add_sink_node(
+        &mut self,
+        vertex: VertexId,
+        label: Label,
+        recipe: impl Fn(&mut Wiring) -> Roles + Send + Sync + 'static,
+    ) -> usize {
+        self.sink_count += 1;
+        self.vertices[vertex.0].nodes.push(Node { label, operator: Box::new(recipe), sink: Some(self.sink_count) });
+        self.vertices[vertex.0].sink = true;
+        self.sink_count
+    }
+
+    pub fn remove_sink_node(&mut self, vertex: VertexId, number: usize) {
+        let Vertex { nodes, sink, .. } = &mut self.vertices[vertex.0];
+        nodes.retain(|node| node.sink != Some(number));
+        *sink = nodes.iter().any(|node| node.sink.is_some());
     }
 
     /// Whether a lookup or an endpoint may yet see what comes of the records in `vertex`, which must then keep their lineages.

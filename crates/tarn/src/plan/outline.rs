@@ -47,6 +47,13 @@ impl StageLinks {
         let origins = self.origins(feed);
         add(self.sinks.entry((feed.port.vertex, stream.to_owned())).or_default(), origins);
     }
+
+    /// Takes that back.
+    pub fn forget_sink<T>(&mut self, feed: &Feed<T>, stream: &str) {
+        let (origins, place) = (self.origins(feed), (feed.port.vertex, stream.to_owned()));
+        self.sinks.entry(place).and_modify(|stages| stages.retain(|it| !origins.contains(it)));
+        self.sinks.retain(|_, stages| !stages.is_empty());
+    }
 }
 
 fn add(stages: &mut Vec<String>, more: Vec<String>) {

@@ -340,7 +340,7 @@ impl Stages for Task {
             made_up_lineage,
             notices: Default::default(),
             stamps: Default::default(),
-            moments: Moments::new(watermark, self.releases.as_ref()),
+            moments: Moments::new(&input, self.releases.as_ref()),
             unranked: Default::default(),
         };
         let key_types = self.key_types.get_mut();
@@ -371,6 +371,9 @@ impl Stages for Task {
         let backlog = step.input.watermark.backlog;
         let releasing = self.releases.iter().flat_map(|it| it.stations.keys());
         let unread_us = step.moments.unread_us(backlog, || releasing.filter_map(next_due_us).min());
+        let releasers = self.releases.iter().flat_map(|it| it.stations.keys());
+        let released_us =
+            releasers.map(|it| self.members[*it].watermark.time_us).fold(step.moments.passed_on_us, u64::min);
         self.records += output.records;
         self.watermark =
             self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
@@ -379,6 +382,7 @@ impl Stages for Task {
             watermark.backlog = Backlog {
                 unread_us: unread_us.min(asking_us.unwrap_or(u64::MAX)),
                 is_behind: backlog.is_behind || asking_us.is_some(),
+                released_us,
                 ..backlog
             };
         }

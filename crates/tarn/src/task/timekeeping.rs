@@ -1,8 +1,10 @@
 //! A task's timers and watermarks, as the runtime sees them.
 
 use super::{Member, Task};
-use std::collections::BTreeSet;
-use tarn_plan::program::{Asking, EventProgress, EventTime, Pace, Timekeeping, Unread};
+use crate::interpreter::repeat;
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::Message;
+use tarn_plan::program::{Ahead, Asking, EventProgress, EventTime, Limit, Pace, StageMarker, Timekeeping, Unread};
 use tarn_protocol::{Backlog, Watermark, Watermarks};
 
 impl Timekeeping for Task {
@@ -47,6 +49,26 @@ impl Timekeeping for Task {
         self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()
     }
 
+    fn limits(
+        &mut self,
+        all: &Watermarks,
+        (unread, ahead): (&[Unread], &mut dyn Ahead),
+        clock_us: u64,
+        is_stopping: bool,
+    ) -> Option<BTreeMap<u32, Limit>> {
+        let mut source = self.source.as_ref()?.borrow_mut();
+        let horizon_us = source.horizon_us(all, unread, is_stopping)?;
+        StageMarker::of(self.first_stage()).enter();
+        // A schema that has just come is of no use until a step has logged it.
+        let schemas = &mut self.schemas;
+        let mut can_decode =
+            |it: Message<'_>| schemas.as_mut().is_none_or(|schemas| schemas.can_decode(it) && !schemas.has_answers());
+        let look = || source.limits(horizon_us, (unread, ahead), &mut can_decode, clock_us);
+        let limits = repeat(self.interpreter.as_deref(), clock_us, look);
+        StageMarker::leave();
+        Some(limits)
+    }
+
     fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog {
         self.source.as_ref().map(|source| source.borrow_mut().backlog(unread, clock_us)).unwrap_or_default()
     }
@@ -54,6 +76,7 @@ impl Timekeeping for Task {
     fn is_merging(&self) -> bool {
         self.lanes().is_some_and(|it| !it.is_empty())
             || self.lookups().any(|lookup| lookup.backlog_us().is_some())
+            || self.source.as_ref().is_some_and(|source| source.borrow().is_merging())
             || self.watermark.is_some_and(|it| it.backlog.is_under_way())
     }
 

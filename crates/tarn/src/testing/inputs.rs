@@ -2,7 +2,8 @@
 
 use crate::api::time::micros;
 use std::time::Duration;
-use tarn_plan::program::Share;
+use tarn_connectors::local::packed;
+use tarn_plan::program::{Ahead, BEHIND_AFTER, Fetched, Share};
 use tarn_protocol::{VertexId, Watermark};
 
 /// A step's input. A source task reads one partition, whose number is its index.
@@ -29,6 +30,25 @@ pub(super) struct Inbox {
 impl Inbox {
     pub fn has_records(&self) -> bool {
         !self.messages.is_empty() || !self.frames.is_empty()
+    }
+}
+
+/// How many of a partition's messages an uneven step can look at.
+pub(super) const FETCHED_MAX: usize = 40;
+
+impl Ahead for Inbox {
+    fn count(&mut self, _: u32, _: usize) -> usize {
+        self.messages.len().min(FETCHED_MAX)
+    }
+
+    fn message(&self, partition: u32, index: usize) -> Fetched<'_> {
+        let (offset, raw) = &self.messages[index];
+        let message = packed::take(&mut &raw[..]).expect("the test run packed it");
+        Fetched { partition, offset: *offset, message, is_truncated: false, gap_end: self.gap_end }
+    }
+
+    fn came_after_us(&self, _: u32, clock_us: u64) -> Option<u64> {
+        Some(self.sent_us).filter(|sent_us| sent_us + micros(BEHIND_AFTER) <= clock_us)
     }
 }
 

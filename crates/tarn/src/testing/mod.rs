@@ -50,6 +50,7 @@ pub struct TestRun {
     input_has_ended: bool,
     is_stopping: bool,
     has_faults: bool,
+    knows_arrivals: bool,
     timers_max: Option<u32>,
     outputs: BTreeMap<String, Vec<RawMessage>>,
     clock_us: u64,
@@ -106,6 +107,7 @@ impl TestRun {
             input_has_ended: false,
             is_stopping: false,
             has_faults: false,
+            knows_arrivals: true,
             timers_max: None,
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
@@ -186,7 +188,7 @@ impl TestRun {
                 self.partitions[task] = Partition { next_offset: offset + 1, written_at_us: self.clock_us };
                 let inbox = &mut self.inboxes[task];
                 if inbox.messages.is_empty() {
-                    inbox.sent_us = self.clock_us;
+                    inbox.sent_us = if self.knows_arrivals { self.clock_us } else { 0 };
                 }
                 inbox.messages.push((offset, bytes.clone()));
                 inbox.gap_end = inbox.gap_end.max(gap_end);
@@ -316,13 +318,15 @@ impl TestRun {
         let pace = self.tasks[id.index()].pace(&self.watermarks);
         let held = if pace.allows(partition) { Vec::new() } else { std::mem::take(&mut inbox.messages) };
         let is_at_end = event_time.is_loaded_first && held.is_empty();
-        inbox.share = (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle, is_at_end });
+        inbox.share =
+            (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle, is_at_end, reaches_us: 0 });
         let heard =
             watermarks.before(&self.topology, id).map(|it| self.tasks[id.index()].stages().restrain(it, watermarks));
         let news = if let Pace::Waiting(news) = pace { news } else { heard };
         inbox.watermark = news.unwrap_or_default();
+        let is_last = self.is_stopping && watermarks.may_have_ended_for(inbox.watermark);
         inbox.release_marks =
-            if self.is_stopping { Vec::new() } else { self.tasks[id.index()].stages().release_marks(watermarks) };
+            if is_last { Vec::new() } else { self.tasks[id.index()].stages().release_marks(watermarks) };
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
             inbox.watermark.backlog = tarn_protocol::Backlog::NONE;

@@ -2,7 +2,6 @@
 
 use super::inputs::Inbox;
 use crate::Error;
-use crate::api::time::micros;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -11,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
 use tarn_plan::program::{
-    BEHIND_AFTER, Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting, Unread,
+    Ahead, Legacy, Limit, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting, Unread,
 };
 use tarn_protocol::{Backlog, TaskId, Watermark, Watermarks};
 use tarn_state::{Pool, State};
@@ -210,6 +209,16 @@ impl Replicated {
         self.primary.stages.pace(all)
     }
 
+    pub fn limit(
+        &mut self,
+        all: &Watermarks,
+        (unread, ahead): (Unread, &mut dyn Ahead),
+        clock_us: u64,
+        is_stopping: bool,
+    ) -> Option<Limit> {
+        self.primary.stages.limits(all, (&[unread], ahead), clock_us, is_stopping)?.remove(&unread.partition)
+    }
+
     pub fn backlog(&mut self, unread: Unread, clock_us: u64) -> Backlog {
         self.primary.stages.backlog(&[unread], clock_us)
     }
@@ -342,14 +351,7 @@ impl Recipe {
 impl Primary {
     fn run(&mut self, step: &Logged, is_sampled: bool) -> Result<Output, Error> {
         let Logged { clock_us, seed, ref answers, ref inbox } = *step;
-        let messages = inbox.messages.iter().map(|(offset, raw)| Fetched {
-            is_truncated: false,
-            gap_end: inbox.gap_end,
-            partition: self.partition,
-            offset: *offset,
-            message: packed::take(&mut &raw[..]).expect("the test run packed it"),
-        });
-        let messages: Vec<_> = messages.collect();
+        let messages = Vec::from_iter((0..inbox.messages.len()).map(|index| inbox.message(self.partition, index)));
         let frames: Vec<_> = inbox.frames.iter().map(|(from, frame)| (*from, &frame[..])).collect();
         let input = StepInput {
             clock_us,
@@ -360,7 +362,7 @@ impl Primary {
             shares: inbox.share.as_ref().map(std::slice::from_ref),
             watermark: inbox.watermark,
             release_marks: &inbox.release_marks,
-            came_after_us: Some(inbox.sent_us).filter(|sent_us| sent_us + micros(BEHIND_AFTER) <= clock_us),
+            came_after_us: inbox.came_after_us(0, clock_us),
             is_sampled,
             timers_max: inbox.awaits_loading.then_some(0).or(inbox.timers_max),
             ..StepInput::default()

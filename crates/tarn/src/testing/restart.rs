@@ -1,7 +1,8 @@
 //! Stopping a test run, and going on with other code or another parallelism.
 
-use super::TestRun;
+use super::{PATIENCE, TestRun};
 use crate::{Error, Job};
+use std::time::Instant;
 use tarn_plan::program::Plan;
 
 impl TestRun {
@@ -33,14 +34,28 @@ impl TestRun {
         Ok(next)
     }
 
-    /// As [`restart_as`](Self::restart_as) at the same parallelism, but the sources read nothing more before the stop.
+    /// As [`restart_as`](Self::restart_as) at the same parallelism, but in uneven steps, and the sources read only what a real
+    /// stop would.
     #[doc(hidden)]
     pub fn restart_with_unread_input(mut self, job: Job, parallelism: u32) -> Result<TestRun, Error> {
-        let unread = Vec::from_iter(self.inboxes.iter_mut().map(|inbox| std::mem::take(&mut inbox.messages)));
+        let began = Instant::now();
+        self.is_stopping = true;
+        while self.tasks.iter().any(|task| task.stages().awaits_answers() || task.stages().is_merging())
+            || self.inboxes.iter().any(|inbox| !inbox.frames.is_empty())
+            || self.watermarks.is_any_behind()
+        {
+            if began.elapsed() > PATIENCE {
+                return Err(format!("the job did not come to rest in {PATIENCE:?}").into());
+            }
+            self.step_unevenly()?;
+        }
+        let unread = Vec::from_iter(self.inboxes.iter_mut().map(|it| (std::mem::take(&mut it.messages), it.sent_us)));
         let partitions = self.partitions.clone();
         let mut next = self.restart_as(job, parallelism)?;
         assert_eq!(next.inboxes.len(), unread.len(), "only the same tasks can go on from the same offsets");
-        next.inboxes.iter_mut().zip(unread).for_each(|(inbox, messages)| inbox.messages = messages);
+        for (inbox, (messages, sent_us)) in next.inboxes.iter_mut().zip(unread) {
+            (inbox.messages, inbox.sent_us) = (messages, sent_us);
+        }
         next.partitions = partitions;
         Ok(next)
     }

@@ -114,19 +114,17 @@ fn so_does_one_that_passes_a_lookup() -> Outcome {
     (0..4).try_for_each(|seed| catch_up(seed, true, Way::Lookup))
 }
 
+#[test]
+fn a_backlog_is_merged_through_a_stop() -> Outcome {
+    (0..8).try_for_each(|seed| catch_up(seed, seed % 3 > 0, Way::Stopped))
+}
+
 mod known_issues {
     /// A source with no time: all of a test's messages have the same timestamp.
     #[test]
     #[should_panic(expected = "features lack earlier records")]
     fn a_backlog_is_merged_by_times_that_are_found_after_a_shuffle() {
         super::catch_up(0, false, super::Way::ParsedLate).unwrap();
-    }
-
-    /// A stop in a merge. The same seed passes without the stop.
-    #[test]
-    #[should_panic(expected = "features lack earlier records")]
-    fn a_backlog_is_merged_through_a_stop() {
-        super::catch_up(2, true, super::Way::Stopped).unwrap();
     }
 
     /// The edges of a merge. The same seed passes if the history has waited for two seconds.
@@ -205,6 +203,7 @@ fn catch_up(seed: u64, is_timed: bool, way: Way) -> Outcome {
     while run.written("out") < payments.len() {
         if is_to_stop && run.written("out") >= payments.len() / 5 {
             (run, is_to_stop) = (run.restart_with_unread_input(job(is_timed, way), parallelism)?, false);
+            assert!(run.written("out") < payments.len() / 2, "seed {seed}: the stop has waited for the backlog");
         }
         run.step_unevenly()?;
         match rng.u8(..30) {

@@ -96,7 +96,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         }
         let arrived = Flow::new(vec![Feed { port: rows, route: route.onward(), stage }]).place_in(graph, vertex);
         if is_upsert {
-            graph.note_writer(&arrived, &output);
+            drop(graph.note_writer(&arrived, &output, None));
         }
         graph.add_node(vertex, Label::After(arrived.stage), move |wiring| Rows {
             input: wiring.reader(arrived.port),

@@ -1,4 +1,4 @@
-"""Bugs in which a source takes an old answer of its store for news; see docs/known-issues.md."""
+"""A source takes no old answer of its store for news."""
 
 import base64
 import os
@@ -6,7 +6,7 @@ import signal
 import time
 from pathlib import Path
 
-from known_issues import expect, known_issue, launch, script
+from known_issues import launch, script
 from support import Launcher, server, wait_for
 from test_figures import history
 from test_kafka_changes import Broker
@@ -30,7 +30,6 @@ def await_age(sent_at: float) -> None:
     wait_for(lambda: time.monotonic() >= sent_at + AGE_S)
 
 
-@known_issue("core-603")
 def test_features_wait_for_a_partition_that_falls_silent_after_it_has_caught_up(tmp_path: Path) -> None:
     with Proxy() as proxy:
         address, proxy.broker_port = f"127.0.0.1:{proxy.server_address[1]}", 29980
@@ -59,12 +58,12 @@ def test_features_wait_for_a_partition_that_falls_silent_after_it_has_caught_up(
                 send("silent", 1, "earlier")
                 await_age(time.monotonic())
                 send("prompt", 1, "later")
-                # Once this is mended, the record waits, and nothing shows that it does.
+                # The record waits, and nothing shows that it does.
                 deadline = time.monotonic() + 10
                 wait_for(lambda: "later" in counts() or time.monotonic() > deadline)
                 proxy.lets_go.set()
                 wait_for(lambda: len(counts()) == 5)
-                expect(counts()["later"], 2, symptom=1)
+                assert counts()["later"] == 2
 
 
 def test_a_message_that_came_during_a_pause_has_its_age(tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-"""Open bugs in which a live run, a catch-up and a backfill do not give one answer; see docs/known-issues.md."""
+"""Cases in which a live run, a catch-up and a backfill must give one answer."""
 
 import asyncio
 import json
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import duckdb
 import tarn
-from known_issues import expect, known_issue, no_failure, running, script
+from known_issues import running, script
 from support import Launcher, wait_for
 from test_backfills import backfill
 
@@ -23,7 +23,6 @@ minutes.map(lambda it: it.value).sink("out")
 """
 
 
-@known_issue("time-701")
 def test_a_backlog_moves_the_watermark_though_its_timestamps_are_older_than_its_times(tmp_path: Path) -> None:
     def outcome() -> str:
         if any("far ahead of the clock" in it for it in job.status().get("warnings", [])):
@@ -38,7 +37,7 @@ def test_a_backlog_moves_the_watermark_though_its_timestamps_are_older_than_its_
         job.tarn("send", "payments", input="\n".join(lines))
         (tmp_path / "start").touch()
         wait_for(lambda: job.status().get("state") == "running")
-        expect(wait_for(outcome), "a window has closed", symptom="its times are in the future")
+        assert wait_for(outcome) == "a window has closed"
 
 
 JOINED_TWICE = """
@@ -50,17 +49,12 @@ ordered.join_table(limits, lambda it, limit_us: {"ahead_us": limit_us - it["at_u
 """
 
 
-@known_issue("time-702")
 def test_a_backfill_that_joins_a_table_before_a_sort_does_not_meet_its_future_after_it(tmp_path: Path) -> None:
     limits = [{"key": 1, "value": START_US + it * SECOND_US} for it in (0, 20)]
     for stream, rows in {"limits": limits, "payments": [{"at_us": START_US + 10 * SECOND_US}]}.items():
         (tmp_path / stream).write_text("".join(json.dumps(it) + "\n" for it in rows))
     flags = f"--input limits={tmp_path}/limits --input payments={tmp_path}/payments --output out={tmp_path}/out"
-    if complaint := backfill(f"{flags} --parallelism 1", script(tmp_path, JOINED_TWICE)):
-        assert "join_as_of" in complaint
-        return
-    ahead_us = duckdb.execute(f"FROM '{tmp_path}/out/*.parquet'").fetchall()
-    expect(ahead_us, [(-10 * SECOND_US,)], symptom=[(10 * SECOND_US,)])
+    assert "join_as_of" in str(backfill(f"{flags} --parallelism 1", script(tmp_path, JOINED_TWICE)))
 
 
 async def never(_: int) -> None:
@@ -77,17 +71,15 @@ def beside_a_lookup() -> tarn.Job:
     return job
 
 
-@known_issue("time-703")
 def test_features_behind_a_sort_do_not_wait_for_a_lookup_on_another_branch() -> None:
     with running(beside_a_lookup()) as run:
         run.send("payments", START_US)
         run.step()
         run.send("payments", START_US + SECOND_US)
         assert run.take("sorted") == [START_US]
-        expect(run.take("counted"), [START_US], symptom=[])
+        assert run.take("counted") == [START_US]
 
 
-@known_issue("time-704")
 def test_the_branches_of_a_left_join_can_write_one_stream_though_only_one_has_features() -> None:
     job = tarn.Job("labels")
     payments, chargebacks = (job.source(it, int, time=int).key_by(lambda _: 0) for it in ("payments", "chargebacks"))
@@ -95,7 +87,7 @@ def test_the_branches_of_a_left_join_can_write_one_stream_though_only_one_has_fe
     scored = joined.filter(lambda it: it.left % 2 == 0).features({"n": tarn.Count()}, over=["1d"], name="count")
     scored.map(lambda it: it.record.left).sink("out")
     joined.filter(lambda it: it.left % 2 == 1).map(lambda it: it.left).sink("out")
-    with no_failure(symptom="they pass through different tasks"), running(job) as run:
+    with running(job) as run:
         run.send("payments", START_US, START_US + 1)
         run.step()
         run.end_input()
