@@ -123,6 +123,8 @@ So the moment is now taken as a record leaves that task, after any parsing.
 
 ### A stop during a merge
 
+[A horizon](horizon.md) has since mended this, for sources whose times are known as they are read.
+
 A stop lets the held records go, so their features lack what is still unread. Commit 0751684a tried to carry them through the stop instead. The sources stand still, every task lets go what is due,
 and each heir takes its share of the lanes from its forebears. It was built in the operators and in `TestRun`, and not in workers or savepoints. Its test stops a backlog of 1,500 payments after 300 answers, with four seeds.
 

@@ -13,7 +13,7 @@ Its reference has one task and a step each second, so its clock shows each recor
 | --- | --- |
 | Live, with quiet spells and jumps of the watermark | 36 |
 | A catch-up, with crashes | 58 |
-| A catch-up with a stop | 28, in which records were late. Its counts are still [open](backlogs.md#a-stop-during-a-merge) |
+| A catch-up with a stop | 28, in which records were late. Its counts were mended [later](horizon.md) |
 | History beside live records | Live records waited for over half a second |
 | A backfill | 102 |
 
@@ -60,5 +60,4 @@ These were weighed on paper, but for the fourth, whose first two versions the or
 - **A quiet partition.** Nothing says for how long it will be quiet, so the end of a merge does not wait for it.
 - **A watermark that goes back,** as when an idle partition wakes, can keep records that were released just before until it has come as far again.
 - **Seed 540** has 2 wrong counts of 215, in every run. A lookup follows a left join, and then come sessions and a union. The lookup says how far the merge has come by its first waiting record, and a later one may have an earlier moment. That cause has not been confirmed.
-- **A stop in a merge** was not attempted again. Sources would have to read up to one horizon.
 - Features behind a job's own `reorder` are not refused. In a catch-up its records come in order, so it holds them only behind a dead letter.

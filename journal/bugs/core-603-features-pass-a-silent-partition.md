@@ -1,6 +1,6 @@
 # core-603: features do not wait for a partition that falls silent after it has caught up
 
-**This bug is open.**
+**This bug is mended for a silent store, and open for a source whose worker is dead.**
 
 **Found by** a test of features under faults, with real processes, at 446ea3de.
 
@@ -19,6 +19,11 @@ The oldest missing records were six seconds old. A kill alone, a rollback and a 
 **Cause.** A merge begins only when a source says that it is behind, and it knows that only from a message that it has fetched (`has_waited` in `tarn-worker/src/source/backlog.rs`). The store's last answer, that there is nothing more, stands however old it is.
 A source whose worker is dead says nothing at all, and its last report stands. So the other partitions' records go on as live ones for the whole outage. A silent partition is waited for only if it has never answered, or was already behind.
 
-**The likely fix.** Give "nothing more" a lease, as [idleness](record-301-a-held-source-stayed-idle.md) has, and count a partition whose lease has ended as behind. For a source that is dead or held, have the other sources take part in a merge once its last word is a second old.
+**Fix.** A store's last answer has the same lease as [idleness](record-301-a-held-source-stayed-idle.md), of 1.5 s. A partition whose lease has ended counts as behind, so the others wait for it.
 
-**Test.** `test_features_wait_for_a_partition_that_falls_silent_after_it_has_caught_up` in [`test_old_answers.py`](../../python/tests/test_old_answers.py) is expected to fail. It has the silent broker, and not the dead worker.
+**Cost.** While one partition's broker does not answer, a job with such features gives no answers at all, where it gave wrong ones. Its sources pause, so their other branches wait too. Nothing shows which keys the silent partition has records for, so no other answer is right.
+
+**What is left.** Answers in the first 1.5 s of a silence can still lack records. To mend that, every live answer would have to wait for a new answer from each partition's store, which is what a sort does.
+A source whose worker is dead says nothing, and no tick comes while the coordinators cannot replace it. The other sources would have to count a silence of the ticks as a backlog. That would stop such a job whenever its coordinators are away, so it was not built.
+
+**Test.** `test_features_wait_for_a_partition_that_falls_silent_after_it_has_caught_up` in [`test_old_answers.py`](../../python/tests/test_old_answers.py). The dead worker has none.

@@ -1,6 +1,6 @@
 # time-704: a job with features on one branch of a left join is refused
 
-**This bug is open.** f3504233 did not have it.
+f3504233 did not have it.
 
 **Found by** a comparison of ordinary programs between f3504233 and 28064712, on real processes.
 
@@ -10,6 +10,8 @@ f3504233 runs it, so such a job cannot be upgraded as it is. With an inner join 
 **Cause.** Pairs and unmatched records take different lanes, so `merge_backlogs` in `tarn/src/backlog/mod.rs` [puts the features in tasks of their own](../one-answer.md#the-choices).
 `note_writer` in `plan/branches.rs` then finds two sinks of one output in different tasks. Unlike a union, it does not move the branch that has stayed behind.
 
-**The likely fix.** Have a sink's branch follow the other, as `align_branches` does. Or move the whole stream to the new tasks, before it forks.
+**Fix.** A sink's branch follows another sink's into tasks that only the plan has added, whichever of the two the job describes first. To move the whole stream before it forks is not possible, since the features may be described last.
 
-**Test.** `test_the_branches_of_a_left_join_can_write_one_stream_though_only_one_has_features` in [`test_moments.py`](../../python/tests/test_moments.py) is expected to fail.
+**Cost.** The branch without features takes one more hop, and its unmatched records wait about 0.1 s there.
+
+**Tests.** `the_branches_of_a_left_join_write_one_stream_in_order_though_only_one_has_features` in [`cases.rs`](../../crates/tarn-backfill/tests/one_answer/cases.rs), and one in [`test_moments.py`](../../python/tests/test_moments.py).

@@ -1,6 +1,6 @@
 # time-705: on the way to features, a left join's pair passes its key's earlier result
 
-**This bug is open.** f3504233 did not have it.
+f3504233 did not have it.
 
 **Found by** a test of a key's order in a live job with no faults, on real processes, at 28064712.
 
@@ -11,10 +11,8 @@ The two streams were equal with a `process` in place of the features, and with f
 **Cause.** `ways_to` in `tarn/src/backlog/ways.rs` gives a left join two lanes, and the plan puts the features in tasks of their own. An unmatched record waits there for its sender's watermark, and a live pair waits for nothing.
 Any other stage with state has one lane, [so that an older result is not passed](../one-answer.md#the-choices).
 
-**The likely fix.** Outside a backlog, have a pair wait while the same sender's other lane has its key, as a live record does beside history.
+**Fix.** A live record joins any lane of the same sender in which its key waits. In a backlog a key's results still come in the order of their moments, which is the order that they would have had live.
 
-**Test.** None yet, since a `TestRun` lets no pair come while an unmatched record is held. These steps showed it at once.
+**Cost.** Such a pair waits for its key's unmatched record, for about 0.1 s. No other record waits longer.
 
-1. Key two timed streams by one key, with a lag of a second, and join them with `left_interval_join` and an interval of zero.
-2. Write the results to one stream, and through `features` to another.
-3. Forty times, 0.1 s apart, send two payments of the present time and a match for the first. Compare the two outputs.
+**Test.** `a_left_joins_pair_does_not_pass_its_keys_unmatched_record_on_the_way_to_features` in [`cases.rs`](../../crates/tarn-backfill/tests/one_answer/cases.rs).

@@ -245,11 +245,6 @@ impl Watermarks {
         self.0.iter().any(|entry| entry.watermark.backlog.is_behind)
     }
 
-    /// In a stopping job, whether the watermark that a task has `heard` may be its last. Only a merge moves one, until all is read.
-    pub fn may_have_ended_for(&self, heard: Watermark) -> bool {
-        heard.backlog.unread_us >= Backlog::ALL_READ_US || !heard.backlog.is_under_way() && !self.is_any_behind()
-    }
-
     /// The lowest [`Watermark::loaded`] of any vertex.
     pub fn loaded(&self) -> Option<u8> {
         self.0.iter().map(|entry| entry.watermark.loaded).min()

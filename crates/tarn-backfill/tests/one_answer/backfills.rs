@@ -3,6 +3,7 @@
 use crate::pipelines::{Case, Probe, STREAMS};
 use crate::reference::Outputs;
 use crate::{Mode, check};
+use std::fmt::Display;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use tarn_backfill::{FileFormat, Order, Progress};
@@ -24,7 +25,7 @@ fn in_a_backfill() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
     check(Mode::Backfill, |case, _| match backfill(case, false) {
-        Err(error) if error.to_string().contains("Give --stub") => backfill(case, true),
+        Err(error) if asks_for_stub(&error) => backfill(case, true),
         outcome => outcome,
     });
 }
@@ -57,7 +58,7 @@ fn backfill(case: &Case, has_stubs: bool) -> Result<Outputs, tarn::Error> {
     let mut outputs = Outputs { start_us: START_US, changes: Some(changes), ..Outputs::default() };
     match tarn_backfill::run(&Order { stubs, ..order(case, dir.path(), &streams) }, &worker, &Silent) {
         // The case's table has times, and its records have waited.
-        Err(error) if format!("{error:#}").contains("use join_as_of") => {
+        Err(error) if format!("{error:#}").contains("use join_as_of") && !asks_for_stub(&error) => {
             let is_its_join = |it: &&Probe| format!("{error:#}").contains(&format!("in stage {:?}", it.stream));
             let probes = case.probes();
             let trail = &probes.iter().find(is_its_join).expect("a refusal names its join").trail;
@@ -75,6 +76,10 @@ fn backfill(case: &Case, has_stubs: bool) -> Result<Outputs, tarn::Error> {
         }
     }
     Ok(outputs)
+}
+
+fn asks_for_stub(error: &impl Display) -> bool {
+    format!("{error:#}").contains("--stub")
 }
 
 fn order(case: &Case, dir: &Path, outputs: &[String]) -> Order {

@@ -30,21 +30,21 @@ pub const EXCLUSIONS: &[Exclusion] = &[
     Exclusion {
         name: "the real clock",
         reason: Reason::ByDesign,
-        modes: &[Live, CatchUp, StoppedCatchUp, OldTimestamps, History],
+        modes: &[Live, StoppedLive, CatchUp, StoppedCatchUp, OldTimestamps, History],
         applies: |kind, _| kind == Kind::Clock,
     },
     // A table keeps one row for each key, and counts a change from its arrival.
     Exclusion {
         name: "tables in a catch-up",
         reason: Reason::ByDesign,
-        modes: &[Live, CatchUp, StoppedCatchUp, OldTimestamps, History],
+        modes: &[Live, StoppedLive, CatchUp, StoppedCatchUp, OldTimestamps, History],
         applies: |kind, _| kind == Kind::Row,
     },
     // A live record waits for no other, so only those that one watermark has released have an order.
     Exclusion {
         name: "the order of arrival",
         reason: Reason::ByDesign,
-        modes: &[Live],
+        modes: &[Live, StoppedLive],
         applies: |kind, it| kind == Kind::Count && !it.trail.is_released_together(),
     },
     // Nothing says for how long a partition that holds the watermark will be quiet, so the other records do not wait.
@@ -60,7 +60,7 @@ pub const EXCLUSIONS: &[Exclusion] = &[
     Exclusion {
         name: "a process among waits",
         reason: Reason::ByDesign,
-        modes: &[Live, CatchUp, StoppedCatchUp, OldTimestamps, History],
+        modes: &[Live, StoppedLive, CatchUp, StoppedCatchUp, OldTimestamps, History],
         applies: |kind, it| kind == Kind::Count && it.trail.is_mixed_by_a_stage,
     },
     // The first records of history look like live ones that are late.

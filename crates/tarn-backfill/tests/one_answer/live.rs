@@ -86,7 +86,7 @@ impl Run {
 }
 
 /// A partition is quiet for spells, and holds the watermark meanwhile. Once, all input is quiet for days.
-pub fn with_jumps(case: &Case, reference: &Reference) -> Result<Outputs, tarn::Error> {
+pub fn with_jumps(case: &Case, reference: &Reference, is_stopped: bool) -> Result<Outputs, tarn::Error> {
     let mut it = Run::new(case)?;
     let (all, outage, mut is_quiet) = (it.keys.len(), it.rng.u64(..2 * RECORDS), false);
     for second in 0..RECORDS {
@@ -96,6 +96,9 @@ pub fn with_jumps(case: &Case, reference: &Reference) -> Result<Outputs, tarn::E
         (0..STREAMS.len()).for_each(|stream| it.beat(stream, second, awake));
         // Input that has waited would be a backlog.
         it.step(6)?;
+        if is_stopped && second % 20 == 19 {
+            it.run = it.run.restart_with_unread_input(case.job(false), case.parallelism)?;
+        }
         if second == outage {
             for _ in 0..4 {
                 it.step(SETTLING_STEPS)?;

@@ -25,6 +25,8 @@ const SEEDS: u64 = 120;
 enum Mode {
     /// Uneven steps, quiet spells, and jumps of the watermark.
     Live,
+    /// The same with a stop now and then.
+    StoppedLive,
     /// All input has waited, and tasks crash.
     CatchUp,
     /// The same with a stop in the middle.
@@ -39,7 +41,12 @@ enum Mode {
 
 #[test]
 fn live() {
-    check(Mode::Live, live::with_jumps);
+    check(Mode::Live, |case, reference| live::with_jumps(case, reference, false));
+}
+
+#[test]
+fn live_with_stops() {
+    check(Mode::StoppedLive, |case, reference| live::with_jumps(case, reference, true));
 }
 
 #[test]

@@ -179,7 +179,11 @@ pub trait Timekeeping {
 
     /// For each upstream whose watermark releases records on their way to `features`: the time through which all its tasks
     /// have sent those, given every vertex's watermark. The answer is a decision.
-    fn release_marks(&self, all: &Watermarks) -> Vec<u64>;
+    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stopping: bool) -> Vec<u64>;
+
+    /// In a stopping job, whether its next step is to say that it [is behind](tarn_protocol::Backlog::is_behind). Only a merge
+    /// moves a watermark then, and without one its held records would wait for ever. The answer is a decision.
+    fn needs_merge(&self, heard: Watermark) -> bool;
 
     /// For a source that [goes by event time](Timekeeping::event_time): what it may read, given every vertex's watermark. The
     /// answer only guides decisions, so a replay does not ask.

@@ -371,11 +371,14 @@ impl TaskRunner {
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
-        let watermark = self.with_backlog(watermark, &reads, clock_us);
+        let mut watermark = self.with_backlog(watermark, &reads, clock_us);
         let now = Instant::now();
         self.delay.iter_mut().for_each(|delay| delay.looked_at = Some(now));
-        let is_last = ends_merge && watermarks.may_have_ended_for(watermark.unwrap_or_default());
-        let release_marks = if is_last { Vec::new() } else { self.stages.release_marks(watermarks) };
+        let heard = watermark.or(self.timing.as_ref().map(|(_, told)| told.watermark)).unwrap_or_default();
+        if is_stopping && self.stages.needs_merge(heard) {
+            watermark.get_or_insert(heard).backlog.is_behind = true;
+        }
+        let release_marks = self.stages.release_marks(watermarks, heard, is_stopping);
         let (timing, is_news) = self.choose_timing(watermark, release_marks, as_of, &reads, clock_us).unzip();
         self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));

@@ -108,14 +108,15 @@ impl Look<'_> {
         self.outlook.cut = self.outlook.cut.filter(stands);
         if self.outlook.cut.is_none() {
             let index = self.first_beyond(offered, horizon_us);
-            let Some(time_us) =
-                (index < offered).then(|| self.glimpse(index).time_us()).flatten().filter(|it| *it < u64::MAX)
-            else {
+            if index == offered || self.glimpse(index) == Glimpse::NotYet {
                 let end = index.checked_sub(1).map_or(position, |last| self.offset(last) + 1);
                 return Limit { end, is_cut: false, reaches_us: 0 };
-            };
+            }
             let counted = |it| if let Glimpse::Counted(time_us) = it { Some(time_us) } else { None };
             let counted_us = self.neighbours(index).find_map(|it| counted(self.glimpse(it))).unwrap_or(0);
+            let later =
+                self.neighbours(index).filter_map(|it| self.glimpse(it).time_us()).filter(|it| *it > horizon_us);
+            let time_us = later.min().expect("the first is later");
             // A run of wrong times is passed once what follows it is due.
             let until_us =
                 if self.outlook.offer_us > horizon_us { time_us.min(self.outlook.offer_us) } else { horizon_us + 1 };

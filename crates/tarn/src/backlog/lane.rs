@@ -72,7 +72,15 @@ impl Lane {
 
     /// When its first record is due. That is its moment, unless most of the lane is earlier. Then it seems to be from the
     /// future, and is due with the first record that does not. Its neighbours show up a few such, and the whole lane a long run.
-    pub fn next_us(&self) -> Option<u64> {
+    ///
+    /// A horizon may leave it too few neighbours for that. But one that is beyond `horizon_us` was read only for their sake.
+    pub fn next_us(&self, horizon_us: u64) -> Option<u64> {
+        let next_us = self.usual_next_us()?;
+        let within = || self.times_us.iter().take(NEIGHBOURS).copied().find(|it| (1..=horizon_us).contains(it));
+        Some((next_us > horizon_us && self.times_us[0] > horizon_us).then(within).flatten().unwrap_or(next_us))
+    }
+
+    fn usual_next_us(&self) -> Option<u64> {
         let (first_us, count) = (*self.times_us.front()?, self.times_us.len());
         let times_us = |stride| self.times_us.iter().step_by(stride).copied().filter(|it| *it > 0);
         let is_no_earlier = |index: usize| first_us <= self.times_us[index.min(count - 1)];

@@ -109,11 +109,11 @@ impl Lanes {
         step: &mut Step<'_>,
         mut go_on: impl FnMut(&mut Step<'_>, Waiting) -> Result<()>,
     ) -> Result<()> {
-        let (unread_us, marks) = (step.input.watermark.backlog.unread_us, step.input.release_marks);
+        let (Backlog { unread_us, horizon_us, .. }, marks) = (step.input.watermark.backlog, step.input.release_marks);
         let mut lanes =
             Vec::from_iter(self.lanes.iter_mut().map(|((from, _), lane)| (lane, self.releasers.mark_us(marks, *from))));
         let head = |step: &Step<'_>, index, (lane, mark_us): &(&mut Lane, u64)| {
-            let (next_us, due_us) = (lane.next_us()?, lane.first()?.moment.due_us);
+            let (next_us, due_us) = (lane.next_us(horizon_us)?, lane.first()?.moment.due_us);
             // Until a merge has read all, a sender counts what it has yet to release as unread.
             let is_merged = (1..Backlog::ALL_READ_US).contains(&unread_us) || due_us == 0;
             let is_due = match is_merged && !is_beside_history(step, next_us) {
@@ -155,7 +155,7 @@ impl Lanes {
         for (lane, Waiting { moment, marks: (loaded, read_us), .. }) in
             self.lanes.values().filter_map(|lane| Some((lane, lane.first()?)))
         {
-            let next_us = lane.next_us().unwrap_or(0);
+            let next_us = lane.next_us(told.horizon_us).unwrap_or(0);
             // A source that takes no part may have missed that another was behind, and would never say how far it has come.
             // Nor may the sources leave while it has records to let go.
             let backlog = match told.is_under_way() || next_us > 0 && moment.due_us == 0 {

@@ -293,9 +293,8 @@ impl BacklogReader {
         let mut limits = BTreeMap::new();
         for &Unread { partition, offset, is_all_fetched, .. } in unread {
             let progress = self.partitions.entry(partition).or_default();
-            // Half of it is read while the offer of the rest goes round.
             let wanted =
-                FIRST_LEAD_RECORDS.min(most).max(2 * progress.passed as usize).clamp(4 * NEIGHBOURS, AHEAD_RECORDS_MAX);
+                FIRST_LEAD_RECORDS.min(most).max(progress.passed as usize).clamp(4 * NEIGHBOURS, AHEAD_RECORDS_MAX);
             let count = ahead.count(partition, wanted + NEIGHBOURS);
             progress.offers_all = is_all_fetched && count <= wanted;
             let (outlook, came_after_us) = (&mut progress.outlook, ahead.came_after_us(partition, clock_us));

@@ -289,12 +289,10 @@ impl<T: Data, F: Decode<T>> Reading for Source<T, F> {
             };
             let Some(event_us) = self.peek(fetched, |record| time_of(record)) else { return Glimpse::Timeless };
             let bounds = Bounds { after_us, watermark_us: watermark_us(&self.partitions, fetched.partition), clock_us };
-            let came_us = |agreement| self.arrivals.came_too_soon_us(fetched, event_us, bounds, agreement);
-            match self.arrivals.agreement.get(&fetched.partition) {
-                Some(agreement) => came_us(*agreement).map_or(Glimpse::Counted(event_us), Glimpse::Uncounted),
-                // Until a step has weighed the partition's timestamps, neighbours must outvote a wrong date.
-                None => came_us(0).map_or(Glimpse::Counted(event_us), |_| Glimpse::Uncounted(event_us.min(clock_us))),
-            }
+            // Until a step has weighed the partition's timestamps, neighbours must outvote a wrong date.
+            let agreement = self.arrivals.agreement.get(&fetched.partition).copied().unwrap_or(-1);
+            let came_us = self.arrivals.came_too_soon_us(fetched, event_us, bounds, agreement);
+            came_us.map_or(Glimpse::Counted(event_us), Glimpse::Uncounted)
         };
         let holds_sort =
             |partition| self.partitions.iter().filter_map(|it| it.get(&partition)).any(|it| self.pacing.waits_for(it));

@@ -40,8 +40,14 @@ impl Timekeeping for Task {
         self.idle_lags.restrain(heard, all)
     }
 
-    fn release_marks(&self, all: &Watermarks) -> Vec<u64> {
-        self.lanes().map(|lanes| lanes.releasers.marks(all)).unwrap_or_default()
+    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stopping: bool) -> Vec<u64> {
+        // All that will be released has then come, and a mark that has gone back would never rise again.
+        let is_last = is_stopping && heard.backlog.unread_us >= Backlog::ALL_READ_US;
+        self.lanes().filter(|_| !is_last).map(|lanes| lanes.releasers.marks(all)).unwrap_or_default()
+    }
+
+    fn needs_merge(&self, heard: Watermark) -> bool {
+        heard.backlog.unread_us == 0 && self.lanes().is_some_and(|it| !it.is_empty())
     }
 
     fn pace(&mut self, all: &Watermarks) -> Pace {

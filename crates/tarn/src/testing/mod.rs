@@ -324,9 +324,9 @@ impl TestRun {
             watermarks.before(&self.topology, id).map(|it| self.tasks[id.index()].stages().restrain(it, watermarks));
         let news = if let Pace::Waiting(news) = pace { news } else { heard };
         inbox.watermark = news.unwrap_or_default();
-        let is_last = self.is_stopping && watermarks.may_have_ended_for(inbox.watermark);
-        inbox.release_marks =
-            if is_last { Vec::new() } else { self.tasks[id.index()].stages().release_marks(watermarks) };
+        let stages = self.tasks[id.index()].stages();
+        inbox.watermark.backlog.is_behind |= self.is_stopping && stages.needs_merge(inbox.watermark);
+        inbox.release_marks = stages.release_marks(watermarks, inbox.watermark, self.is_stopping);
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
             inbox.watermark.backlog = tarn_protocol::Backlog::NONE;

@@ -63,6 +63,7 @@ enum Way {
     Lookup,
     /// The job stops and goes on while a part of the backlog is unread.
     Stopped,
+    ParsedAndStopped,
     /// It is sent to a job that is running, and so has not waited.
     Fresh,
 }
@@ -72,7 +73,7 @@ fn job(is_timed: bool, way: Way) -> Job {
     let job = Job::new("payments");
     let read = |name: &str| match (is_timed, way) {
         (true, _) => job.timed_source::<Payment>(name, name, Json, Watermarks::lagging(Duration::ZERO)),
-        (false, Way::Parsed) => job
+        (false, Way::Parsed | Way::ParsedAndStopped) => job
             .source::<serde_json::Value>(name, name, Json)
             .map(&format!("parse-{name}"), |it, _| serde_json::from_value(it).unwrap()),
         (false, _) => job.source(name, name, Json),
@@ -125,6 +126,13 @@ mod known_issues {
     #[should_panic(expected = "features lack earlier records")]
     fn a_backlog_is_merged_by_times_that_are_found_after_a_shuffle() {
         super::catch_up(0, false, super::Way::ParsedLate).unwrap();
+    }
+
+    /// A stop in a merge. The same seed passes if the source has a time.
+    #[test]
+    #[should_panic(expected = "features lack earlier records")]
+    fn a_backlog_whose_times_only_a_map_finds_is_merged_through_a_stop() {
+        super::catch_up(2, false, super::Way::ParsedAndStopped).unwrap();
     }
 
     /// The edges of a merge. The same seed passes if the history has waited for two seconds.
@@ -199,11 +207,14 @@ fn catch_up(seed: u64, is_timed: bool, way: Way) -> Outcome {
     if way != Way::Fresh {
         run.advance(Duration::from_secs(2));
     }
-    let (mut steps, began, mut is_to_stop) = (0, Instant::now(), way == Way::Stopped);
+    let (mut steps, began, mut is_to_stop) = (0, Instant::now(), matches!(way, Way::Stopped | Way::ParsedAndStopped));
     while run.written("out") < payments.len() {
         if is_to_stop && run.written("out") >= payments.len() / 5 {
             (run, is_to_stop) = (run.restart_with_unread_input(job(is_timed, way), parallelism)?, false);
-            assert!(run.written("out") < payments.len() / 2, "seed {seed}: the stop has waited for the backlog");
+            assert!(
+                way != Way::Stopped || run.written("out") < payments.len() / 2,
+                "seed {seed}: the stop has waited for the backlog"
+            );
         }
         run.step_unevenly()?;
         match rng.u8(..30) {
