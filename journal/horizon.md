@@ -1,0 +1,1 @@
+# Sources read up to one horizon
