@@ -13,13 +13,20 @@ The first five are shown by `python/tests/test_known_issues_losses.py`. The othe
 | Have jobs name their kinds of key | Right, but a new interface that no existing job uses |
 | Refuse if the key has state after more than one `key_by`, and list the stages | It ends the loss. But it also refuses every card that is keyed twice, as by a Debezium table and its join, so scripts that erase on request would stop erasing |
 
-So a fix is possible, at the price of breaking the flag's ordinary use. It was not built. The third option, with a flag that consents, is the one to try.
+The third option was built, with `--any-kind` as the consent. Stages share a kind of key if records pass between them with no `key_by`. A Debezium source's own rows go with the joins that they fill.
+Asking whenever a job merely *has* several kinds of key of that type was turned down. Every job with an endpoint has, so each script would carry the flag, and nobody would be asked when two keys really met.
+
+**What is left.** If only the terminal has state, it is erased, and the answer names its stage. Nothing in that request says that a card was meant.
+**Cost.** A card that is keyed twice needs the flag or `--stages`, and each such erasure first asks the tasks what they have.
+**Test.** `test_a_number_that_is_both_a_card_and_a_terminal_is_erased_only_with_consent` in `python/tests/test_erasure_kinds.py`.
 
 ## short-reject
 
-A reject of over 1,000,000 bytes, or a dead letter that its topic would refuse, is cut short. Where the topic cannot take the whole message, the only other choices are to stop the job, which any producer could then do, or to split the message, which no reader expects.
+A reject or a dead letter that its topic would refuse is cut short. Where the topic cannot take the whole message, the only other choices are to stop the job, which any producer could then do, or to split the message, which no reader expects.
 A cut reject names its partition and offset, so the message is lost only once the input's retention passes.
-Where the topic *would* take more, the cut is needless, and a fix is possible: `Rejected::to_write` has a fixed limit, and should be given the sink's own, as dead letters are. That was not built.
+Where the topic *would* take more, the cut was needless, and that is mended: the sink now writes a reject whole, and halves it only while its stream's own limit refuses it. A store that will not say its limit gets at most 1,000,000 bytes, as before.
+The cost is that Python's `Rejected` now has the whole message, as Rust's had, so a job that writes it in another way must mind its size. `format/rejected.rs` and `python/tests/test_rejects.py` have the tests.
+A dead letter still has at most 256 KiB of its record, and 16 KiB of a message that a source could not decode. `source_with_rejects` is the way to keep those whole.
 
 ## damage-unseen
 

@@ -1,6 +1,8 @@
 """`tarn tail` finds one key's messages, in the launcher's log and in Kafka."""
 
+import base64
 import json
+import struct
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -62,5 +64,21 @@ def test_in_kafka(tmp_path: Path) -> None:
                     assert all(following.stdout.readline() for _ in range(COUNT // 10))
                     produce(COUNT, COUNT + 1)
                     assert json.loads(following.stdout.readline())["value"] == COUNT + 1
+                    grow = ["--bootstrap-server", address, "--alter", "--topic", "by-text", "--partitions", "9"]
+                    subprocess.run([str(SERVERS), "tool", "TopicCommand", *grow], check=True)
+                    to_the_last = ["kcat", "-b", address, "-P", "-t", "by-text", "-p", "8", "-k", "card 1"]
+                    wait_for(lambda: subprocess.run(to_the_last, input=b"-1").returncode == 0)
+                    assert json.loads(following.stdout.readline())["partition"] == 8
                 finally:
                     following.kill()
+
+
+def test_a_number_is_sought_in_one_order_of_bytes(tmp_path: Path) -> None:
+    with launch(tmp_path, 'job = tarn.Job("copy"); job.source("in", int).sink("out")') as job:
+        job.await_protection()
+        keys = {it: base64.b64encode(struct.pack(">i", it)).decode() for it in (256, 65536)}
+        job.tarn("send", "in", input="".join(json.dumps({"key_base64": keys[it], "value": it}) + "\n" for it in keys))
+        job.lines("in", 2)
+        for flags, expected in ([], 256), (["--little-endian"], 65536):
+            shown = job.tarn("tail", "in", "--no-follow", "--key", "256", *flags).splitlines()
+            assert [json.loads(it)["value"] for it in shown] == [expected]

@@ -12,6 +12,7 @@ use crate::rows::json::{Reader, Writer};
 use crate::rows::{Row, Slot, avro};
 use crate::succession::effects::Effect;
 use crate::succession::routes::Route;
+use crate::succession::traits::Mark;
 use crate::succession::{self, Discard, INSERT_INTO};
 use crate::syntax::Statement;
 use crate::syntax::table::Table;
@@ -49,6 +50,7 @@ pub struct Compiler {
     name: String,
     dead_letters: Option<String>,
     pub(super) late_rows: Option<String>,
+    takes_partial: bool,
     discards: Vec<Discard>,
 }
 
@@ -58,6 +60,7 @@ struct Insert {
     /// One for each of the table's columns.
     slots: Vec<Slot>,
     values: Vec<Typed>,
+    marks: Vec<Mark>,
 }
 
 impl Compiler {
@@ -76,6 +79,7 @@ impl Compiler {
             name,
             dead_letters,
             late_rows: None,
+            takes_partial: false,
             discards,
         }
     }
@@ -85,7 +89,8 @@ impl Compiler {
             Statement::Table(table) => self.add_table(table)?,
             Statement::View { name, query } => {
                 let name = name.value.to_ascii_lowercase();
-                let (relation, columns) = self.query(&name, query)?;
+                let (mut relation, columns) = self.query(&name, query)?;
+                relation.share(&name)?;
                 self.declare(&name, relation, columns)?;
             }
             Statement::Insert { table, columns, query } => self.insert(&table, &columns, query)?,
@@ -94,7 +99,9 @@ impl Compiler {
                 "name" => self.name = value,
                 "dead_letters" => self.dead_letters = Some(value),
                 "late_rows" => self.late_rows = Some(value),
-                _ => refuse!("there is no setting {setting}, only name, dead_letters and late_rows"),
+                "while_filling" if ["unknown", "partial"].contains(&&*value) => self.takes_partial = value == "partial",
+                "while_filling" => refuse!("while_filling is '{value}'; give 'unknown' or 'partial'"),
+                _ => refuse!("there is no setting {setting}, only name, dead_letters, late_rows and while_filling"),
             },
             Statement::Discard { stage, version } => self.discards.push(Discard { stage, version }),
         }
@@ -110,7 +117,17 @@ impl Compiler {
         job.reword(WORDING);
         self.dead_letters.iter().for_each(|stream| job.dead_letters(stream));
         let (kept, name_counts) = Default::default();
-        let builder = Builder { job, late_rows: self.late_rows, kept, name_counts };
+        let paths = self.inserts.iter().filter(|it| it.table.postgres_table.is_none()).flat_map(|it| it.node.paths());
+        let passing_keys =
+            paths.filter(|it| it.hops.iter().all(|hop| hop.stages.is_empty())).map(|it| it.source).collect();
+        let builder = Builder {
+            passing_keys,
+            job,
+            late_rows: self.late_rows,
+            takes_partial: self.takes_partial,
+            kept,
+            name_counts,
+        };
         for Insert { table, node, slots, .. } in &self.inserts {
             for branch in node.flow(&builder).0 {
                 match branch {
@@ -122,11 +139,11 @@ impl Compiler {
         let mut kept = builder.kept.into_inner();
         kept.iter_mut().for_each(|it| it.stem = self.stages.get(&it.stage).unwrap_or(&it.stage).clone());
         let mut outputs = BTreeMap::<String, Vec<Route>>::new();
-        for Insert { table, node, slots, values } in &self.inserts {
+        for Insert { table, node, slots, values, marks } in &self.inserts {
             let output = table.postgres_table.as_ref().unwrap_or(&table.stream);
             let names = table.columns.iter().map(|it| it.slot.name.to_ascii_lowercase());
             let columns = Vec::from_iter(names.zip(slots.iter().zip(values)));
-            let routes = node.paths().into_iter().map(|path| Route::new(path, &columns));
+            let routes = node.paths().into_iter().map(|path| Route::new(path, &columns, marks.clone(), &kept));
             outputs.entry(format!("{INSERT_INTO}{output}")).or_default().extend(routes);
         }
         succession::declare(&builder.job, &kept, outputs, self.discards);
@@ -197,7 +214,7 @@ impl Compiler {
         let definition = Meaning::of(format_args!("table {}", table.stream), []);
         let mut slots = Vec::from_iter(table.columns.iter().map(|it| it.slot.clone()));
         let place = format!("its place in the stream {}", table.stream);
-        let kept = match &table.changes {
+        let mut kept = match &table.changes {
             None => vec![Kept::new(&table.name, place, definition)],
             Some(changes) => {
                 // A new column would stay null in every row that does not change, unless the stream is read again.
@@ -209,9 +226,10 @@ impl Compiler {
                 vec![Kept::new(&table.name, place, definition), Kept { goes_with: Some(table.name.clone()), ..rows }]
             }
         };
+        kept[0].lag = Some(table.watermark.as_ref().map(|it| it.lag).unwrap_or_default());
         let own = table.clone();
         let node = Node::new(Vec::new(), kept, Effect::default(), move |builder, _| {
-            Flow(vec![Branch::Unkeyed(source(&builder.job, &own))])
+            Flow(vec![Branch::Unkeyed(source(builder, &own))])
         });
         let times = Vec::from_iter(table.watermark.as_ref().map(|it| slots[it.column].meaning));
         let names = slots.iter().map(|it| it.name.to_ascii_lowercase()).collect();
@@ -273,17 +291,18 @@ impl Compiler {
         }
         let values = wanted.iter().map(|(_, value)| value.clone()).collect();
         let slots = relation.settle_named(&table.name, wanted, Keeping::Needed)?;
-        self.inserts.push(Insert { table, node: relation.node, slots, values });
+        let marks = relation.columns.iter().map(Mark::of).collect();
+        self.inserts.push(Insert { table, node: relation.node, slots, values, marks });
         self.refuse_loops()
     }
 }
 
-fn source(job: &Job, table: &Arc<Table>) -> Stream<Row> {
+fn source(Builder { job, passing_keys, .. }: &Builder, table: &Arc<Table>) -> Stream<Row> {
     table.starting_offsets.iter().for_each(|offsets| job.starting_offsets(&table.name, offsets.clone()));
     if let Some((changes, watermarks)) = table.changes.as_ref().zip(table.watermarks()) {
         return changes.source(job, table, watermarks);
     }
-    match (&table.avro, Reader::new(table.clone())) {
+    match (&table.avro, Reader::new(table.clone()).passing_keys(passing_keys.contains(&table.name))) {
         (Some(schema), json) => source_in(job, table, avro::Reader::new(schema, json)),
         (None, json) => source_in(job, table, json),
     }

@@ -128,6 +128,7 @@ impl Heir {
             dealt.insert(forebear.task, self.deal(forebear.task, self.load(forebear, checkpoint).await?).await?);
         }
         let types = self.types_of_siblings(&forebears, index, checkpoint).await?;
+        let gaps = self.gaps(index, checkpoint).await?;
         let look = |task| {
             let (heir, id) = (&self, SnapshotId { task, ..checkpoint });
             async move {
@@ -140,7 +141,7 @@ impl Heir {
         let mut awaited: BTreeMap<_, _> = looks.buffer_unordered(READS_AT_ONCE).try_collect().await?;
 
         let ((sender, receiver), heir) = (mpsc::channel(1), self.clone());
-        let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver, &siblings, types));
+        let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver, &siblings, types, gaps));
         for forebear in &forebears {
             let Ok(place) = sender.reserve().await else { break };
             tracing::info!("task {} goes on from former task {}", self.role.task, forebear.task);
@@ -195,13 +196,36 @@ impl Heir {
         Ok(metas)
     }
 
+    /// The job's gaps, if it opens any. Where the sources' tasks are many, the first heir finds them for the others.
+    async fn gaps(&self, index: u32, checkpoint: SnapshotId) -> Result<Option<Bytes>, Halt> {
+        let (program, former) = (&self.process.job.program, &self.former);
+        let sources = program.sources_in(former);
+        let Some(first) = sources.first().filter(|_| program.opens_gaps(former)) else { return Ok(None) };
+        let exchange = (sources.len() > SIBLINGS_READ_MAX).then(|| self.exchange(*first).of_gaps());
+        if let Some(exchange) = exchange.as_ref().filter(|_| index > 0) {
+            let section = exchange.await_sections(index).await?.pop().expect("the gaps are put for all heirs");
+            return Ok(Some(exchange.read_section(section).await?.1));
+        }
+        let metas = Vec::from_iter(self.task_metas(sources, checkpoint).await.into_iter().map(Into::into));
+        let gaps = Bytes::from(program.gaps_after(former, &self.renames, &metas)?);
+        if let Some(exchange) = exchange {
+            let gaps = gaps.clone();
+            exchange.write(move |put| Ok(put(None, &gaps))).await?;
+        }
+        Ok(Some(gaps))
+    }
+
     /// The stages' metas of some former tasks. Their own heirs report those that are damaged.
     async fn metas_of(&self, siblings: Vec<TaskId>, checkpoint: SnapshotId) -> Vec<Bytes> {
+        self.task_metas(siblings, checkpoint).await.into_iter().map(|meta| meta.stages).collect()
+    }
+
+    async fn task_metas(&self, tasks: Vec<TaskId>, checkpoint: SnapshotId) -> Vec<TaskMeta> {
         let read = |task| async move {
             let part = read_part(&self.process, &self.instance, SnapshotId { task, ..checkpoint }).await.ok()?;
-            Some(open_meta(&meta_at_rest(&part).ok()?).ok()?.stages)
+            open_meta(&meta_at_rest(&part).ok()?).ok()
         };
-        stream::iter(siblings).map(read).buffered(READS_AT_ONCE).map(Option::unwrap_or_default).collect().await
+        stream::iter(tasks).map(read).buffered(READS_AT_ONCE).map(Option::unwrap_or_default).collect().await
     }
 
     /// A forebear's rows and its meta.
@@ -211,7 +235,8 @@ impl Heir {
         match load(&self.process, &self.instance, id, &transfer).await {
             Ok((state, part)) => Ok((state, meta_at_rest(&part)?)),
             Err(reason) => {
-                let meta = meta_of_lost(&self.process, &self.instance, id, &self.repairs, reason).await?;
+                let meta =
+                    meta_of_lost(&self.process, &self.instance, (&self.former, id), &self.repairs, reason).await?;
                 Ok((State::new(&self.process.pool, &self.process.local.folder), meta))
             }
         }
@@ -282,6 +307,7 @@ impl Heir {
         mut forebears: mpsc::Receiver<Left>,
         siblings: &BTreeSet<TaskId>,
         mut types: Vec<Bytes>,
+        gaps: Option<Bytes>,
     ) -> Result<Inheritance, Halt> {
         let has_other_logic = self.has_other_logic();
         let Heir { process, instance, role, former, is_same_code, stages: heirs, renames, part: _part, .. } = self;
@@ -331,6 +357,7 @@ impl Heir {
         }
         let mut state = own.map_or_else(|| afresh(&mut *stages), Ok)?;
         stages.end_inheriting(&former, &heirs);
+        gaps.iter().try_for_each(|gaps| stages.note_gaps(gaps)).map_err(stop_job)?;
         meta.stages = stages.cut(&mut state).map_err(stop_job)?.into();
         state.absorb().unwrap_or_else(|error| die(error));
         let meta = postcard::to_stdvec(&meta).expect("a meta can always be encoded").into();

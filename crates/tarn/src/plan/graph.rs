@@ -22,6 +22,7 @@ use crate::task::{Replicas, Task};
 use crate::upgrade::succession::{Kept, Succession};
 use futures::future::BoxFuture;
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::rc::Rc;
@@ -33,6 +34,7 @@ use tarn_plan::outline::Outline;
 use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Renames, Stages, TaskSetting, Terms};
 use tarn_plan::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_plan::shape::Shape;
+use tarn_plan::task_meta::SourceMeta;
 use tarn_protocol::VertexId;
 
 /// Makes one task's copy of something.
@@ -78,6 +80,8 @@ pub(crate) struct Graph {
     pub views: BTreeMap<String, View>,
     /// For each stage that has keys, how an edit of its state is read.
     pub editors: BTreeMap<String, Editor>,
+    /// For each join of a table, the stage that gives it the table's changes, and its own.
+    pub joined_tables: Vec<[String; 2]>,
     /// For each stage that keeps broadcast state, what makes a standby's copy.
     pub replicas: BTreeMap<String, fn() -> Box<dyn AnyReplica>>,
     /// The stages that may have collections, each with the timers that it may set.
@@ -136,6 +140,8 @@ pub(crate) struct Edge {
     pub port: usize,
     /// Whether it takes each record to every task.
     pub is_broadcast: bool,
+    /// Whether its records keep the key that they had.
+    pub keeps_key: bool,
     pub inlet: Recipe<Box<dyn Inlet>>,
     pub records: Shape,
 }
@@ -390,6 +396,8 @@ impl Program for Graph {
                 changelogs: self.succession.changelogs.clone(),
                 has_whole_changelogs: !self.succession.changelogs.is_empty(),
                 after_lookups: self.after_lookups(),
+                sides: self.sides(),
+                moved_sources: BTreeSet::new(),
                 notes: self.succession.compiler.as_ref().map(|it| it.notes()),
                 histories_us: self.succession.histories_us.clone(),
                 models: self.models.iter().map(|model| model.name.clone()).collect(),
@@ -407,7 +415,10 @@ impl Program for Graph {
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
         let former = self.succession.renamed(former);
         let heirs = self.succession.heirs(&former)?;
-        self.check_lookups(&former, &heirs).map(|()| heirs)
+        self.check_lookups(&former, &heirs)?;
+        self.check_crossings(&former, &heirs)?;
+        self.check_refills(&former, &heirs)?;
+        Ok(heirs)
     }
 
     fn heirs_of_rows(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
@@ -416,6 +427,25 @@ impl Program for Graph {
 
     fn rename(&self, former: &mut Plan) -> Renames {
         self.succession.rename(former)
+    }
+
+    fn sources_in(&self, former: &Plan) -> Vec<tarn_protocol::TaskId> {
+        self.succession.sources_in(former)
+    }
+
+    fn vet_past(&self, former: &Plan, metas: &[SourceMeta]) -> Result<(), String> {
+        let (Some(compiler), mut former) = (&self.succession.compiler, former.clone()) else { return Ok(()) };
+        let renames = self.succession.rename(&mut former);
+        compiler.vet_past(&former, &self.succession.past(&former, &renames, metas)?)
+    }
+
+    fn opens_gaps(&self, former: &Plan) -> bool {
+        !self.succession.openings(former).is_empty()
+    }
+
+    fn gaps_after(&self, former: &Plan, renames: &Renames, metas: &[SourceMeta]) -> Result<Vec<u8>, String> {
+        let past = self.succession.past(former, renames, metas)?;
+        postcard::to_stdvec(&self.succession.gaps_after(former, past)).map_err(|it| it.to_string())
     }
 
     fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve> {
@@ -563,6 +593,7 @@ impl Graph {
             read: Vec::new(),
             destinations: Vec::new(),
             backlog: None,
+            earlier_read_us: Rc::default(),
         })
     }
 }
@@ -580,6 +611,9 @@ pub(crate) struct Wiring<'a> {
     pub destinations: Vec<usize>,
     /// That of the task's source, if only its exits learn the records' times.
     pub backlog: Option<crate::operators::roles::Shared<crate::backlog::reading::BacklogReader>>,
+    /// In a task that writes a table beside others: the highest read mark of its earlier steps. Each cut holds it, since
+    /// a successor's first records could not otherwise be told from a race.
+    pub earlier_read_us: Rc<Cell<u64>>,
 }
 
 impl Wiring<'_> {

@@ -30,7 +30,7 @@ pub(super) struct Replicated {
     earlier: Option<Vec<Span>>,
     has_stepped: bool,
     /// Whether its last step was put off until a schema registry has answered.
-    awaits_schema: bool,
+    pub awaits_schema: bool,
     /// Whether a crash has begun a wait anew, for that or for a lookup, and no answer has come since.
     pub is_waiting_again: bool,
 }
@@ -51,6 +51,7 @@ struct Primary {
     /// Used again for each step, as a worker does.
     output: StepOutput,
     busy: Duration,
+    rows_in_step: usize,
     /// What its last live step was told of event time.
     told: (Option<Share>, Watermark, Vec<u64>),
 }
@@ -110,6 +111,11 @@ impl Replicated {
         })
     }
 
+    /// That of its last cut.
+    pub fn last_meta(&self) -> bytes::Bytes {
+        self.meta.clone().into()
+    }
+
     /// Takes what the `former` job's tasks had for it at their last cut, and goes on as a new primary would.
     pub fn inherit(
         &mut self,
@@ -117,6 +123,7 @@ impl Replicated {
         tasks: &mut [Replicated],
         heirs: &BTreeSet<String>,
         renames: &tarn_plan::program::Renames,
+        gaps: &[u8],
     ) -> Result<(), Error> {
         let TaskSetting { plan, vertex, index, .. } = self.recipe.setting.clone();
         for forebear in plan.forebears(vertex, index, former, heirs) {
@@ -144,6 +151,7 @@ impl Replicated {
             }
         }
         self.primary.stages.end_inheriting(former, heirs);
+        self.primary.stages.note_gaps(gaps)?;
         self.cut()?;
         // Inheriting forgets changes as it goes, so the standby is made afresh of every row.
         let mut copy = self.recipe.standby(&[])?;
@@ -251,6 +259,10 @@ impl Replicated {
         std::mem::take(&mut self.primary.busy)
     }
 
+    pub fn rows_in_last_step(&self) -> usize {
+        self.primary.rows_in_step
+    }
+
     pub fn start_recording(&mut self) {
         self.earlier.get_or_insert_default();
     }
@@ -343,6 +355,7 @@ impl Recipe {
             state,
             output,
             busy: Duration::ZERO,
+            rows_in_step: 0,
             told: Default::default(),
         })
     }
@@ -373,6 +386,7 @@ impl Primary {
         let start = Instant::now();
         self.stages.run(input, &mut self.state, &mut self.output)?;
         self.busy += start.elapsed().saturating_sub(std::mem::take(&mut self.output.checking));
+        self.rows_in_step = self.state.rows_in_step();
         self.state.end_step();
         self.state.maintain()?;
         let StepOutput { channels, sink, stand_ins, witnesses, kept, .. } = &mut self.output;

@@ -4,6 +4,7 @@ use super::{PATIENCE, TestRun};
 use crate::{Error, Job};
 use std::time::Instant;
 use tarn_plan::program::Plan;
+use tarn_plan::task_meta::SourceMeta;
 
 impl TestRun {
     /// Processes all that was sent and stops, as `tarn stop` would, and goes on from there as `job`. The clock, the
@@ -20,9 +21,16 @@ impl TestRun {
         })?;
         self.cut()?;
 
+        let metas = Vec::from_iter(program.sources_in(&former).iter().map(|task| SourceMeta {
+            stages: self.tasks[task.index()].last_meta(),
+            read_by_us: (self.partitions[task.index()].next_offset > 0).then_some(self.clock_us),
+        }));
+        program.vet_past(&self.plan, &metas)?;
+        let gaps = program.gaps_after(&former, &renames, &metas)?;
+
         let mut next = TestRun::of(program, parallelism)?;
         for task in &mut next.tasks {
-            task.inherit(&former, &mut self.tasks, &heirs, &renames)?;
+            task.inherit(&former, &mut self.tasks, &heirs, &renames, &gaps)?;
         }
         // Offsets go on rising, so that no two messages look alike.
         let next_offset = self.partitions.iter().map(|partition| partition.next_offset).max().unwrap_or(0);

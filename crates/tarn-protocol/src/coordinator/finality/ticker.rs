@@ -141,9 +141,12 @@ impl Ticker {
         self.runners.keys().all(|worker| contacts.report(*worker, self.tick.epoch).is_some())
     }
 
-    /// Whether every runner has reported a tick above the frontier. It goes on from the one that it last found
-    /// behind, so however many reports come, each runner is looked at about once for each move of the frontier.
+    /// Whether the frontier is free to move, and every runner has reported a tick above it. It goes on from the one that it
+    /// last found behind, so however many reports come, each runner is looked at about once for each move of the frontier.
     pub fn could_move_frontier(&mut self, contacts: &Contacts) -> bool {
+        if self.is_held {
+            return false;
+        }
         let report = |worker| contacts.report(worker, self.tick.epoch);
         let is_ahead =
             |standing: &ProgressReport| standing.tick > self.frontier && standing.tick.epoch == self.tick.epoch;
@@ -247,7 +250,7 @@ impl Ticker {
         }
     }
 
-    /// The latest checkpoint of which no worker that now runs a primary has a part left to upload.
+    /// The latest checkpoint of which every task's primary has seen its part stored.
     pub fn uploaded(&self) -> Tick {
         self.standing.uploaded
     }
@@ -282,5 +285,29 @@ impl Ticker {
     pub fn take_mark_before(&mut self, checkpoint: Tick) -> Option<Vec<u64>> {
         let count = self.marks.partition_point(|(tick, _)| *tick < checkpoint);
         self.marks.drain(..count).next_back().map(|(_, mark)| mark)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Report;
+    use crate::{Epoch, Member, Placement};
+
+    #[test]
+    fn no_report_has_all_workers_counted_while_the_frontier_is_held() {
+        let (worker, epoch) = (Member { id: WorkerId(7), ..Member::default() }, Epoch(1));
+        let tasks = vec![Placement { primary: worker.id, ..Placement::default() }];
+        let assignment = Assignment { epoch, tasks, ..Assignment::default() };
+        let standing = ProgressReport { tick: Tick::start_of(epoch), ..ProgressReport::default() };
+        let mut contacts = Contacts::default();
+        contacts.on_report(&worker, Report { epoch, standing, ..Report::default() }, &assignment);
+        for none_final_from in [Some(epoch), None] {
+            let progress = Progress { none_final_from, ..Progress::default() };
+            let (record, mut ticker) =
+                (Record { version: 1, assignment: assignment.clone().into(), progress }, Ticker::default());
+            ticker.follow(Time::ZERO, &Record::default(), &record);
+            assert_eq!(ticker.could_move_frontier(&contacts), none_final_from.is_none());
+        }
     }
 }

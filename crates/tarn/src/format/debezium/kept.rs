@@ -46,6 +46,8 @@ pub(super) struct Known {
     pub place: Option<Place>,
     /// That of its last version. No later one may seem to be earlier.
     pub time_us: u64,
+    /// The same without the snapshots' rows, which may be ahead of commits that are still to come.
+    pub commit_us: u64,
     /// The last message that was applied.
     pub last: Option<Applied>,
     /// It decides between partitions.
@@ -62,18 +64,22 @@ pub(super) struct Dropped {
     pub is_deletion: bool,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct KeptRow {
     /// See [`Filled::large`](super::columns::Filled::large).
     pub large: Bytes,
+    /// See [`Filled::least_moved_bytes`](super::columns::Filled::least_moved_bytes).
+    pub least_moved_bytes: Option<usize>,
     /// An export does not say, and nor did format 28.
     pub table: Option<u64>,
     /// If a column was filled in from a row in another partition: that partition, and that row's place.
     pub lender: Option<(u32, Option<Place>)>,
     /// The time of the commit in which it was inserted, if the key had a row then.
     pub doubled_us: Option<u64>,
-    /// A hash of its columns, if the source is timed and the job could read them.
+    /// A hash of its columns, if the job could read them.
     pub digest: Option<u64>,
+    /// Whether it is a snapshot's, and differs from what the change at the key's place had left.
+    pub may_be_stale: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -147,8 +153,8 @@ impl Position {
             None => Origin::Export,
         };
         let last = Applied { origin, partition, offset: None, written_us: time_us, spelling: Spelling::default() };
-        let row = large.map(|large| KeptRow { large, table: None, lender: None, doubled_us: None, digest: None });
-        Known { row, place, time_us, last: Some(last), ..Known::default() }
+        let row = large.map(|large| KeptRow { large, ..KeptRow::default() });
+        Known { row, place, time_us, commit_us: time_us, last: Some(last), ..Known::default() }
     }
 }
 
@@ -219,13 +225,14 @@ impl<'a, 'b, K: Data> Keys<'a, 'b, K> {
         self.cx.map(Self::GONE).iter().for_each(|(_, known)| visit(known));
     }
 
-    pub fn last_truncation(&mut self, table: Option<u64>) -> Option<Truncation> {
+    /// The last of each table, with the newest first.
+    pub fn truncations(&mut self) -> Vec<Truncation> {
         let former = |it: Position| {
             let Position { time_us, partition, .. } = it;
             Truncation { table: None, place: it.place(Some(Rank::Removal)), time_us, partition, written_us: time_us }
         };
         let all = self.cx.value(TRUNCATIONS).get().unwrap_or_default();
-        all.into_iter().find(|it| it.table == table).or(self.shard.truncation.map(former))
+        all.into_iter().rev().chain(self.shard.truncation.map(former)).collect()
     }
 
     pub fn note_truncation(&mut self, truncation: Truncation) {
