@@ -930,3 +930,12 @@ So it is less strict in that case. A second reader objected to a first form, whi
 | The expected failures of tables-703, 704 and 709 | They ask for a stop that names the option, and for the right table with it | They had asked for opposite results from messages that look alike |
 | The expected failures of clients-801 to 807 | They are plain tests in `test_debezium_rows.py`. That of 803 asks for the stop, and that of 806 tries four names | Mended |
 | `a_reject_is_whole_or_else_marked_…` and `test_a_large_reject_is_cut_and_marked` | Replaced by a test in `format/rejected.rs` with the same messages and four limits, and by `test_rejects.py` on Kafka | They pinned the cut at 1,000,000 bytes, in a `TestRun` whose streams take any size |
+
+## The horizon of a merge
+
+- The oracle has lost its exclusion for a stop, and has two more modes. It now checks that a backfill refuses a join only behind uneven waits, and runs it again with a stub if the refusal names one.
+- A `TestRun` that stops with unread input now takes uneven steps until it is at rest, and its sources read what a worker's would. Before, they read nothing more.
+- `a_backlog_is_merged_through_a_stop` was expected to fail with one seed. It must now pass with eight, and leave half of the backlog unread.
+- The test of twenty days in `test_backlogs.py` also runs with a rescale and with a savepoint in place of its kill.
+- `a_source_leaves_a_merge_only_once_the_watermark_of_its_backlog_is_out` has lost its assertion on a stopping source that leaves a merge at once, since none does any more.
+- The tests of time-701 to time-704 and of core-603 are plain tests now, in `test_moments.py` and `test_old_answers.py`. That of time-702 asks for the refusal.
