@@ -182,7 +182,9 @@ pub trait Timekeeping {
 
     /// For each upstream whose watermark releases records on their way to `features`: the time through which all its tasks
     /// have sent those, given every vertex's watermark. The answer is a decision.
-    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stopping: bool) -> Vec<u64>;
+    ///
+    /// A stop is settled once what the task has `heard` cannot be from an earlier one, such as a savepoint's last attempt.
+    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stop_settled: bool) -> Vec<u64>;
 
     /// In a stopping job, whether its next step is to say that it [is behind](tarn_protocol::Backlog::is_behind). Only a merge
     /// moves a watermark then, and without one its held records would wait for ever. The answer is a decision.

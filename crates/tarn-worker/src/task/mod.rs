@@ -69,6 +69,7 @@ pub(crate) struct TaskRunner {
     hears_merge: bool,
     /// Whether it was at rest at the last cut of a stop.
     has_rested: bool,
+    stopping_since: Option<Instant>,
     began: Began,
     output: StepOutput,
     budget: Budget,
@@ -153,6 +154,7 @@ impl TaskRunner {
             has_looked: false,
             hears_merge: false,
             has_rested: false,
+            stopping_since: None,
             parts: Parts::new(meta.begun),
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
@@ -339,6 +341,8 @@ impl TaskRunner {
         // The cut at which it has rested may be the last, so it joins a merge only after the next.
         self.hears_merge = self.timing.is_some() && watermarks.is_any_behind();
         self.has_rested &= offer.is_stopping;
+        self.stopping_since = is_stopping.then(|| self.stopping_since.unwrap_or_else(Instant::now));
+        let is_stop_settled = self.stopping_since.is_some_and(|at| at.elapsed() >= tarn_plan::program::BEHIND_AFTER);
         let ends_merge = is_stopping && (self.stages.is_merging() || self.hears_merge && !self.has_rested);
         let has_input = ends_merge || is_stopping && (has_frames || frames_wait || self.stages.has_answers());
         self.precedence.note_offer(is_stopping, has_input, self.firable_us());
@@ -378,7 +382,7 @@ impl TaskRunner {
         if is_stopping && self.stages.needs_merge(heard) {
             watermark.get_or_insert(heard).backlog.is_behind = true;
         }
-        let release_marks = self.stages.release_marks(watermarks, heard, is_stopping);
+        let release_marks = self.stages.release_marks(watermarks, heard, is_stop_settled);
         let (timing, is_news) = self.choose_timing(watermark, release_marks, as_of, &reads, clock_us).unzip();
         self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));

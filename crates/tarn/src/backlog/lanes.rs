@@ -93,7 +93,7 @@ impl Lanes {
         let watermark_us = moment.watermark_us.max(time_us).min(moment.due_us.wrapping_sub(1));
         // So one that is earlier is late. It waits only for its lane, and says nothing of its neighbours.
         let is_late = moment.time_us < backlog.unread_us && backlog.unread_us < Backlog::DELAYED_US;
-        if is_late || moment.due_us == 0 && is_beside_history(step, moment.time_us) {
+        if moment.due_us == 0 && (is_late || is_beside_history(step, moment.time_us)) {
             moment = Moment::default();
         }
         let (bytes, moment) = ([key, record].concat().into(), Moment { watermark_us, ..moment });
@@ -116,10 +116,8 @@ impl Lanes {
             let (next_us, due_us) = (lane.next_us(horizon_us)?, lane.first()?.moment.due_us);
             // Until a merge has read all, a sender counts what it has yet to release as unread.
             let is_merged = (1..Backlog::ALL_READ_US).contains(&unread_us) || due_us == 0;
-            let is_due = match is_merged && !is_beside_history(step, next_us) {
-                true => next_us <= unread_us,
-                false => due_us <= *mark_us,
-            };
+            // But one of its tasks may last have reported when all was read, so its mark counts all the same.
+            let is_due = due_us <= *mark_us && (!is_merged || is_beside_history(step, next_us) || next_us <= unread_us);
             is_due.then_some(Reverse((next_us, index)))
         };
         let mut heads = BinaryHeap::from_iter(lanes.iter().enumerate().filter_map(|(index, it)| head(step, index, it)));

@@ -40,9 +40,9 @@ impl Timekeeping for Task {
         self.idle_lags.restrain(heard, all)
     }
 
-    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stopping: bool) -> Vec<u64> {
+    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stop_settled: bool) -> Vec<u64> {
         // All that will be released has then come, and a mark that has gone back would never rise again.
-        let is_last = is_stopping && heard.backlog.unread_us >= Backlog::ALL_READ_US;
+        let is_last = is_stop_settled && heard.backlog.unread_us >= Backlog::ALL_READ_US && !heard.backlog.goes_on;
         self.lanes().filter(|_| !is_last).map(|lanes| lanes.releasers.marks(all)).unwrap_or_default()
     }
 
