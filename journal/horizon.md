@@ -26,20 +26,28 @@ A live stop had a small form of it, since records that a sort had released went 
 
 A Python job counted 20 days of payments in eight skewed partitions, by card and then by shop, on three workers. All ran on four cores of a very busy machine. Only the earlier build was optimised, so no times are compared.
 
-FIGURES
+| case | wrong before | wrong now |
+| --- | --- | --- |
+| Two savepoints in a catch-up of 200,000 | 11,334 | 0 |
+| A rescale in a catch-up of 100,000 | | 0 |
+| Nine kinds of wait, live, with three or four savepoints | 8 of 3,689, in an earlier run | 0 of 11,963, in two runs |
+
+The first savepoint took 20 s, in which the job gave 128,000 answers. The earlier build gave all 200,000 before its first had ended. Those include [what was queued](bugs/limits-514-minutes-of-queued-work.md), whose share was not measured.
+The oracle's 120 seeds pass with a stop, which was excluded before.
 
 ## Wrong guesses
 
 - **That a cut may be wherever most of the next 15 messages are later.** One that was dated ahead then cut off six sound ones, which were late. Now most must be later however few are counted.
 - **That a cut stands until the horizon reaches its own message's time.** That may be the wrong one: 15 of 1,500 counts were wrong.
 - **That an offer should be twice what was read in the last second,** so that reading never waits for a round trip. It doubled without end while the next stage's queue took it all, and a savepoint then waited for the whole backlog.
-- **That seeds 239 and 401 fail because a sender's report leaves out a partition that is not behind.** To make released records wait for their marks in a merge too changed nothing, and was undone.
+- **That in a merge a released record needs no mark,** since its sender counts what it has yet to release. A task's last report may be from when all was read, as after each short pause of a savepoint: 51 of 6,905 counts were wrong on real processes, where the oracle had none.
+  Such a record now waits for its mark too, and is never taken for late. That also mended the oracle's seeds 239 and 401. The first version let later records pass it meanwhile, which four other seeds showed.
 
 ## What it costs
 
 - A merge begins one or two trips of a watermark later, since nothing is read until all have offered.
 - A partition that is not behind waits at once, where it went on for 1,024 records. So do the other branches of its source.
-- A stop in a merge takes about a second's more work, and several trips of a watermark. So does one that finds released records in a lane.
+- A stop in a merge takes some seconds' more work, and several trips of a watermark. So does one that finds released records in a lane.
 - Some messages are decoded twice. What that costs an optimised catch-up has not been timed.
 - Each vertex's watermark has up to 31 more bytes.
 
@@ -48,6 +56,7 @@ FIGURES
 - **A source whose times only a later stage finds** cannot look ahead, since that stage may have effects or need its step. All the sources of such a merge keep the leads by count, and their stop is as inexact as before.
 - **History that is still being sent** has no horizon, since a pause would make live records wait.
 - **A partition that cannot be read** is given up by a stop after five seconds, with a warning in the log.
+- If a sender's watermark goes back during a merge, as when an idle partition wakes, all records behind one that it has released wait until it has come as far again.
 - A record that is read beyond the horizon, because those after it are earlier, may go on too soon at a stop.
 
 **Tests.** `in_a_catch_up_that_is_stopped` and `live_with_stops` of [the oracle](one-answer.md#the-oracle), `a_backlog_is_merged_through_a_stop` in `crates/tarn/tests/jobs/backlogs.rs`, and `python/tests/test_backlogs.py`.

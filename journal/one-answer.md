@@ -17,7 +17,7 @@ Its reference has one task and a step each second, so its clock shows each recor
 | History beside live records | Live records waited for over half a second |
 | A backfill | 102 |
 
-With their [exclusions](../crates/tarn-backfill/tests/one_answer/exclusions.rs), the live mode now passes 800 seeds, and the catch-up all of those but seed 540. In history, seeds 239, 401 and 536 each have one wrong count behind two waits in different tasks, probably at the edge of a merge. The aim was 20,000, and ten on real processes.
+With their [exclusions](../crates/tarn-backfill/tests/one_answer/exclusions.rs), the live mode now passes 800 seeds, and the catch-up all of those but seed 540. In history, seeds 239, 401 and 536 each have one wrong count behind two waits in different tasks, probably at the edge of a merge. Those four pass since [the horizon](horizon.md). The aim was 20,000, and ten on real processes.
 
 One job ran on real processes: a sort, a `key_by` and features in Python, with three workers on three cores of a very busy machine. The new build was less optimised than f3504233.
 
@@ -59,5 +59,4 @@ These were weighed on paper, but for the fourth, whose first two versions the or
 - **A process among waits.** A stage that gives records both at once and from event-time timers gives a step's records first, and then its timers'. To interleave them, its watermark would have to move with each record.
 - **A quiet partition.** Nothing says for how long it will be quiet, so the end of a merge does not wait for it.
 - **A watermark that goes back,** as when an idle partition wakes, can keep records that were released just before until it has come as far again.
-- **Seed 540** has 2 wrong counts of 215, in every run. A lookup follows a left join, and then come sessions and a union. The lookup says how far the merge has come by its first waiting record, and a later one may have an earlier moment. That cause has not been confirmed.
 - Features behind a job's own `reorder` are not refused. In a catch-up its records come in order, so it holds them only behind a dead letter.

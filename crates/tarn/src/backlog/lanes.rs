@@ -116,17 +116,21 @@ impl Lanes {
             let (next_us, due_us) = (lane.next_us(horizon_us)?, lane.first()?.moment.due_us);
             // Until a merge has read all, a sender counts what it has yet to release as unread.
             let is_merged = (1..Backlog::ALL_READ_US).contains(&unread_us) || due_us == 0;
-            // But one of its tasks may last have reported when all was read, so its mark counts all the same.
-            let is_due = due_us <= *mark_us && (!is_merged || is_beside_history(step, next_us) || next_us <= unread_us);
-            is_due.then_some(Reverse((next_us, index)))
+            let is_due = match is_merged && !is_beside_history(step, next_us) {
+                true => next_us <= unread_us,
+                false => due_us <= *mark_us,
+            };
+            // One of its tasks may last have reported when all was read. So its mark counts all the same, and the rest wait.
+            is_due.then_some(Reverse((next_us, index, due_us <= *mark_us)))
         };
         let mut heads = BinaryHeap::from_iter(lanes.iter().enumerate().filter_map(|(index, it)| head(step, index, it)));
         let ((added_count, added_bytes), mut count, mut size_bytes) = (std::mem::take(&mut self.added), 0, 0);
         let most = Some(step.timers_max(added_count)).filter(|most| *most > 0).unwrap_or(UNMEASURED_RECORDS);
         while count < most
             && size_bytes < added_bytes + BATCH_BYTES_MAX
-            && let Some(Reverse((next_us, index))) = heads.pop()
+            && let Some(&Reverse((next_us, index, true))) = heads.peek()
         {
+            heads.pop();
             let waiting = lanes[index].0.pop(step.rows.unwatched())?;
             (count, size_bytes) = (count + 1, size_bytes + waiting.size_bytes());
             heads.extend(head(step, index, &lanes[index]));
@@ -135,7 +139,7 @@ impl Lanes {
             go_on(step, waiting)?;
         }
         step.count_timers(count);
-        self.has_due = !heads.is_empty();
+        self.has_due = matches!(heads.peek(), Some(Reverse((.., true))));
         self.lanes.retain(|_, lane| lane.first().is_some());
         step.input.watermark = self.hold_back(step.input.watermark);
         let before_us = |it: &Waiting| it.moment.due_us.checked_sub(1).unwrap_or(it.moment.watermark_us);
