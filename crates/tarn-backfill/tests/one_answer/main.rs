@@ -25,10 +25,14 @@ const SEEDS: u64 = 120;
 enum Mode {
     /// Uneven steps, quiet spells, and jumps of the watermark.
     Live,
+    /// The same with a stop now and then.
+    StoppedLive,
     /// All input has waited, and tasks crash.
     CatchUp,
     /// The same with a stop in the middle.
     StoppedCatchUp,
+    /// A catch-up in which each message's timestamp is hours before its record's time.
+    OldTimestamps,
     /// History is sent to a running job.
     History,
     /// Its lookups call their services, unless that is refused.
@@ -37,7 +41,12 @@ enum Mode {
 
 #[test]
 fn live() {
-    check(Mode::Live, live::with_jumps);
+    check(Mode::Live, |case, reference| live::with_jumps(case, reference, false));
+}
+
+#[test]
+fn live_with_stops() {
+    check(Mode::StoppedLive, |case, reference| live::with_jumps(case, reference, true));
 }
 
 #[test]
@@ -48,6 +57,11 @@ fn in_a_catch_up() {
 #[test]
 fn in_a_catch_up_that_is_stopped() {
     check(Mode::StoppedCatchUp, |case, reference| live::catch_up(case, reference, true));
+}
+
+#[test]
+fn in_a_catch_up_with_old_timestamps() {
+    check(Mode::OldTimestamps, |case, reference| live::catch_up(case, reference, false));
 }
 
 #[test]

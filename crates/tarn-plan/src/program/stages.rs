@@ -182,14 +182,31 @@ pub trait Timekeeping {
 
     /// For each upstream whose watermark releases records on their way to `features`: the time through which all its tasks
     /// have sent those, given every vertex's watermark. The answer is a decision.
-    fn release_marks(&self, all: &Watermarks) -> Vec<u64>;
+    ///
+    /// A stop is settled once what the task has `heard` cannot be from an earlier one, such as a savepoint's last attempt.
+    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stop_settled: bool) -> Vec<u64>;
+
+    /// In a stopping job, whether its next step is to say that it [is behind](tarn_protocol::Backlog::is_behind). Only a merge
+    /// moves a watermark then, and without one its held records would wait for ever. The answer is a decision.
+    fn needs_merge(&self, heard: Watermark) -> bool;
 
     /// For a source that [goes by event time](Timekeeping::event_time): what it may read, given every vertex's watermark. The
     /// answer only guides decisions, so a replay does not ask.
     fn pace(&mut self, all: &Watermarks) -> Pace;
 
-    /// For a source that [merges backlogs](EventTime::merges_backlogs): what its next step is to be told, given all its
-    /// partitions. It is asked after [`pace`](Timekeeping::pace), and the answer is a decision.
+    /// For a source that [merges backlogs](EventTime::merges_backlogs): how far it may read each of its partitions, if a merge
+    /// limits that. A stopping source reads only if one does. It is asked before [`pace`](Timekeeping::pace), as if the next
+    /// step read nothing, and the answer only guides decisions.
+    fn limits(
+        &mut self,
+        all: &Watermarks,
+        unread: (&[super::Unread], &mut dyn super::Ahead),
+        clock_us: u64,
+        is_stopping: bool,
+    ) -> Option<std::collections::BTreeMap<u32, super::Limit>>;
+
+    /// For such a source: what its next step is to be told, given all its partitions. It is asked after
+    /// [`pace`](Timekeeping::pace), and the answer is a decision.
     fn backlog(&mut self, unread: &[super::Unread], clock_us: u64) -> tarn_protocol::Backlog;
 
     /// Whether it holds records in order to merge them, or later tasks may be holding some for it, or it has released only

@@ -59,9 +59,9 @@ impl Lanes {
     /// Whether a record that has come from a task of `from` must be [held](Self::hold).
     #[inline]
     pub fn must_hold(&self, step: &Step<'_>, (from, Place { lane, moment }): (VertexId, Place), key: &[u8]) -> bool {
-        let lane = self.lanes.get(&(from, lane));
+        let (number, lane) = (lane, self.lanes.get(&(from, lane)));
         match moment.time_us {
-            0 => lane.is_some(),
+            0 => lane.is_some() || self.lane_with_key(from, number, key).is_some(),
             // Every key's records follow a broadcast, which has none.
             time_us if moment.due_us == 0 && is_beside_history(step, time_us) => {
                 lane.is_some_and(|lane| lane.may_have(key) || lane.may_have(&[]))
@@ -70,19 +70,30 @@ impl Lanes {
         }
     }
 
+    /// A lane in which a record with this key waits, from the same task or partition as `lane`. That is `lane` itself if it can be.
+    fn lane_with_key(&self, from: VertexId, lane: u64, key: &[u8]) -> Option<u64> {
+        let last_way = self.lanes.range(..=(from, u64::MAX)).next_back().filter(|(it, _)| it.0 == from)?.0.1;
+        let siblings = (0..=last_way >> u32::BITS).map(|way| way << u32::BITS | u64::from(lane as u32));
+        std::iter::once(lane).chain(siblings).find(|it| self.lanes.get(&(from, *it)).is_some_and(|it| it.may_have(key)))
+    }
+
     pub fn hold(
         &mut self,
         step: &Step<'_>,
-        (from, Place { lane, mut moment }): (VertexId, Place),
+        (from, Place { mut lane, mut moment }): (VertexId, Place),
         inlet: usize,
         (key, record, lineage): (&[u8], &[u8], Lineage),
     ) {
+        // A live record waits for no merge, but it must not pass an earlier result of its key that came by another way.
+        if moment.time_us == 0 {
+            lane = self.lane_with_key(from, lane, key).unwrap_or(lane);
+        }
         // A step is told a watermark only once earlier steps have taken all the frames before it.
         let Watermark { time_us, loaded, read_us, backlog, .. } = step.input.watermark;
         let watermark_us = moment.watermark_us.max(time_us).min(moment.due_us.wrapping_sub(1));
         // So one that is earlier is late. It waits only for its lane, and says nothing of its neighbours.
         let is_late = moment.time_us < backlog.unread_us && backlog.unread_us < Backlog::DELAYED_US;
-        if is_late || moment.due_us == 0 && is_beside_history(step, moment.time_us) {
+        if moment.due_us == 0 && (is_late || is_beside_history(step, moment.time_us)) {
             moment = Moment::default();
         }
         let (bytes, moment) = ([key, record].concat().into(), Moment { watermark_us, ..moment });
@@ -98,26 +109,28 @@ impl Lanes {
         step: &mut Step<'_>,
         mut go_on: impl FnMut(&mut Step<'_>, Waiting) -> Result<()>,
     ) -> Result<()> {
-        let (unread_us, marks) = (step.input.watermark.backlog.unread_us, step.input.release_marks);
+        let (Backlog { unread_us, horizon_us, .. }, marks) = (step.input.watermark.backlog, step.input.release_marks);
         let mut lanes =
             Vec::from_iter(self.lanes.iter_mut().map(|((from, _), lane)| (lane, self.releasers.mark_us(marks, *from))));
         let head = |step: &Step<'_>, index, (lane, mark_us): &(&mut Lane, u64)| {
-            let (next_us, due_us) = (lane.next_us()?, lane.first()?.moment.due_us);
+            let (next_us, due_us) = (lane.next_us(horizon_us)?, lane.first()?.moment.due_us);
             // Until a merge has read all, a sender counts what it has yet to release as unread.
             let is_merged = (1..Backlog::ALL_READ_US).contains(&unread_us) || due_us == 0;
             let is_due = match is_merged && !is_beside_history(step, next_us) {
                 true => next_us <= unread_us,
                 false => due_us <= *mark_us,
             };
-            is_due.then_some(Reverse((next_us, index)))
+            // One of its tasks may last have reported when all was read. So its mark counts all the same, and the rest wait.
+            is_due.then_some(Reverse((next_us, index, due_us <= *mark_us)))
         };
         let mut heads = BinaryHeap::from_iter(lanes.iter().enumerate().filter_map(|(index, it)| head(step, index, it)));
         let ((added_count, added_bytes), mut count, mut size_bytes) = (std::mem::take(&mut self.added), 0, 0);
         let most = Some(step.timers_max(added_count)).filter(|most| *most > 0).unwrap_or(UNMEASURED_RECORDS);
         while count < most
             && size_bytes < added_bytes + BATCH_BYTES_MAX
-            && let Some(Reverse((next_us, index))) = heads.pop()
+            && let Some(&Reverse((next_us, index, true))) = heads.peek()
         {
+            heads.pop();
             let waiting = lanes[index].0.pop(step.rows.unwatched())?;
             (count, size_bytes) = (count + 1, size_bytes + waiting.size_bytes());
             heads.extend(head(step, index, &lanes[index]));
@@ -126,9 +139,12 @@ impl Lanes {
             go_on(step, waiting)?;
         }
         step.count_timers(count);
-        self.has_due = !heads.is_empty();
+        self.has_due = matches!(heads.peek(), Some(Reverse((.., true))));
         self.lanes.retain(|_, lane| lane.first().is_some());
         step.input.watermark = self.hold_back(step.input.watermark);
+        let before_us = |it: &Waiting| it.moment.due_us.checked_sub(1).unwrap_or(it.moment.watermark_us);
+        let held_us = self.lanes.values().filter_map(Lane::first).map(before_us);
+        step.moments.passed_on_us = held_us.fold(step.moments.passed_on_us, u64::min);
         if self.lanes.values().map(|lane| lane.unstored_bytes).sum::<usize>() > self.unstored_bytes_max {
             self.store(step.rows.unwatched())?;
         }
@@ -141,7 +157,7 @@ impl Lanes {
         for (lane, Waiting { moment, marks: (loaded, read_us), .. }) in
             self.lanes.values().filter_map(|lane| Some((lane, lane.first()?)))
         {
-            let next_us = lane.next_us().unwrap_or(0);
+            let next_us = lane.next_us(told.horizon_us).unwrap_or(0);
             // A source that takes no part may have missed that another was behind, and would never say how far it has come.
             // Nor may the sources leave while it has records to let go.
             let backlog = match told.is_under_way() || next_us > 0 && moment.due_us == 0 {

@@ -4,6 +4,7 @@
 //! has run for hours. So nothing here may depend on when cuts were taken, or on the order of a hash map.
 
 mod answer_room;
+pub(crate) mod arrivals;
 pub(crate) mod as_of;
 pub(crate) mod batch;
 pub(crate) mod broadcast;

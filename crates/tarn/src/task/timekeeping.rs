@@ -1,8 +1,10 @@
 //! A task's timers and watermarks, as the runtime sees them.
 
 use super::{Member, Task};
-use std::collections::BTreeSet;
-use tarn_plan::program::{Asking, EventProgress, EventTime, Pace, Timekeeping, Unread};
+use crate::interpreter::repeat;
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::Message;
+use tarn_plan::program::{Ahead, Asking, EventProgress, EventTime, Limit, Pace, StageMarker, Timekeeping, Unread};
 use tarn_protocol::{Backlog, Watermark, Watermarks};
 
 impl Timekeeping for Task {
@@ -38,13 +40,39 @@ impl Timekeeping for Task {
         self.idle_lags.restrain(heard, all)
     }
 
-    fn release_marks(&self, all: &Watermarks) -> Vec<u64> {
-        self.lanes().map(|lanes| lanes.releasers.marks(all)).unwrap_or_default()
+    fn release_marks(&self, all: &Watermarks, heard: Watermark, is_stop_settled: bool) -> Vec<u64> {
+        // All that will be released has then come, and a mark that has gone back would never rise again.
+        let is_last = is_stop_settled && heard.backlog.unread_us >= Backlog::ALL_READ_US && !heard.backlog.goes_on;
+        self.lanes().filter(|_| !is_last).map(|lanes| lanes.releasers.marks(all)).unwrap_or_default()
+    }
+
+    fn needs_merge(&self, heard: Watermark) -> bool {
+        heard.backlog.unread_us == 0 && self.lanes().is_some_and(|it| !it.is_empty())
     }
 
     fn pace(&mut self, all: &Watermarks) -> Pace {
         self.next_timer_us.take();
         self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()
+    }
+
+    fn limits(
+        &mut self,
+        all: &Watermarks,
+        (unread, ahead): (&[Unread], &mut dyn Ahead),
+        clock_us: u64,
+        is_stopping: bool,
+    ) -> Option<BTreeMap<u32, Limit>> {
+        let mut source = self.source.as_ref()?.borrow_mut();
+        let horizon_us = source.horizon_us(all, unread, is_stopping)?;
+        StageMarker::of(self.first_stage()).enter();
+        // A schema that has just come is of no use until a step has logged it.
+        let schemas = &mut self.schemas;
+        let mut can_decode =
+            |it: Message<'_>| schemas.as_mut().is_none_or(|schemas| schemas.can_decode(it) && !schemas.has_answers());
+        let look = || source.limits(horizon_us, (unread, ahead), &mut can_decode, clock_us);
+        let limits = repeat(self.interpreter.as_deref(), clock_us, look);
+        StageMarker::leave();
+        Some(limits)
     }
 
     fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog {
@@ -55,6 +83,7 @@ impl Timekeeping for Task {
         self.is_midway
             || self.lanes().is_some_and(|it| !it.is_empty())
             || self.lookups().any(|lookup| lookup.backlog_us().is_some())
+            || self.source.as_ref().is_some_and(|source| source.borrow().is_merging())
             || self.watermark.is_some_and(|it| it.backlog.is_under_way())
     }
 
