@@ -908,3 +908,4 @@ So it is less strict in that case. A second reader objected to a first form, whi
 | The model of `tarn-state` | Half of its marks have a reserve, which is opened if that state comes to lead | Stricter |
 | The expected failures of wide-501, tools-603, 605, 608, 609 and 611, and state-502, 701 and 702 | They must pass, and have lost the other outcomes that they allowed. Those of `tarn recover` and imports have moved to `test_recoveries.py` and `test_going_back_on_kafka.py` | Stricter |
 | The expected failure of tools-604 | It no longer passes for a stall that is only named, and asks that it is named | Stricter |
+| `lenders-erased` | The bucket's links are slow from the erasure until the check of the loans | [It needs a standby that still lacks files](bugs/lenders-erased-had-a-quick-bucket.md). It asserts the same |

@@ -14,4 +14,6 @@
 
 **Elsewhere.** The same date decides tasks' turns (`worker/turns.rs:70`), the price of a stall before an eviction (`health/price.rs:92`), and the alert `TarnLate`. We did not measure those effects.
 
-**Test.** There is none yet.
+The frames in a cut's tails have no origin either, and their consumers date them by the job's oldest input too. So standbys would need an origin for each step and for each such frame. That has not been built.
+
+**Test.** `a_takeover_does_not_date_new_input_by_the_oldest` in the simulator's `known_issues.rs` is expected to fail.

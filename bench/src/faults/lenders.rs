@@ -61,8 +61,10 @@ pub fn under_faults(name: &str, options: Options) -> Result<Report> {
 
 /// The lenders of a standby drop their pieces for an erasure, though that standby still lacks files.
 pub fn erased(name: &str, options: Options) -> Result<Report> {
-    conduct(name, with_one_large_task(options), |run, _, _| {
+    conduct(name, with_one_large_task(options), |run, bucket, slow_down| {
         let standby = lose_primary_and_await_lenders(run)?;
+        // The erasure's checkpoint has none of the files that the standby lacks, so its keeper downloads them all.
+        slow_down();
         let mut erasure = run.engine.begin_command(&format!("erase --key {} --stages {LARGE_STAGE}", u32::MAX))?;
         let have_ended = |status: &Status| loans_in(status).is_empty() && lenders_of(status, &standby) == 0;
         run.engine.await_status("the loans to end", have_ended)?;
@@ -70,7 +72,12 @@ pub fn erased(name: &str, options: Options) -> Result<Report> {
         run.hold(TIME_BETWEEN_LOSSES)?;
         let status = run.engine.status()?;
         ensure!(have_ended(&status), "an erased checkpoint is lent again");
-        ensure!(lacking_bytes(&status, &standby) > 0, "the loans lasted until the standby had its files");
+        let downloaded_mb = status.worker(&standby.name).map_or(0, |it| it.counter("downloaded_bytes")) / 1_000_000;
+        ensure!(
+            lacking_bytes(&status, &standby) > 0,
+            "the loans lasted until the standby had its files, of which it downloaded {downloaded_mb} MB"
+        );
+        bucket.limit_links(None);
         // The rest of the erasure waits for copies of a minute each.
         let began = Instant::now();
         while erasure.try_wait()?.is_none() && began.elapsed() < COPIES_TIME {

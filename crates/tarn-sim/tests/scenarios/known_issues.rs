@@ -37,6 +37,32 @@ fn a_checkpoint_outlives_the_deaths_of_a_standby_and_then_its_primary() {
     assert!(complete == checkpoint, "the checkpoint was given up");
 }
 
+/// wide-502. An heir dates the frames that it sends again by the job's oldest input, which here is another consumer's.
+#[test]
+#[should_panic(expected = "an old lag has been kept alive")]
+fn a_takeover_does_not_date_new_input_by_the_oldest() {
+    let mut sim = Sim::protected(Setup::chain(&[1, 2], 1));
+    let [producer, first, second] = [0, 1, 2].map(|task| sim.primary(TaskId(task)));
+    sim.set_congested(first, true);
+    sim.run_for_millis(50);
+    sim.set_input_flowing(false);
+    sim.run_for_millis(3000);
+    sim.set_congested(second, true);
+    sim.lose(move |packet| (packet.from, packet.to) == (producer, second));
+    sim.set_input_flowing(true);
+    sim.run_for_millis(50);
+    sim.set_input_flowing(false);
+    sim.crash(producer);
+    sim.run_until_next(Moment::Takeover);
+    sim.run_for_millis(200);
+    sim.set_congested(first, false);
+    sim.run_for_millis(500);
+    let lag = sim.lag();
+    sim.set_congested(second, false);
+    sim.finish();
+    assert!(lag < Duration::from_secs(2), "an old lag has been kept alive: {lag:?}");
+}
+
 /// state-49. Members are admitted only as cuts complete, and a restore has none. So the lost tasks go to the survivors, though an
 /// empty machine is back long before their downloads end.
 #[test]
