@@ -893,8 +893,10 @@ The test now consents while the old worker is paused, and kills it afterwards. T
 
 The test of a source that takes its keys from a sibling sent its messages without keys, so they could all miss the task that it damages. They now have keys. The expected failure of [tools-607](bugs/tools-607-no-broadcast-state-after-recover.md) is gone, since its symptom depended on where the tasks were.
 
-## A writer that moves twice
+## A batch that was never sent
 
+`with_short_expiries_a_zombie_is_kept_out_by_its_lease_and_its_batches_by_their_timestamps` holds a batch in a frozen broker's socket, and wants it refused for its timestamp. It already set that up again if the writer's own lease ran out while the broker was frozen.
+It now does so too if the writer says that only after the thaw. It still demands a refusal for the timestamp within the same minute, and that no attempt's batch is in the topic. [Its page](bugs/ci-801-three-tests-failed-by-chance.md) has the runs.
 `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` met [an open bug](bugs/clients-403-a-takeover-forgot-the-read-mark.md) when a handover came just before its kill. That one symptom is now an expected failure, if a handover came in the 1.5 s before the kill. Its timing and its other assertions are the same.
 So it is less strict in that case. A second reader objected to a first form, which excused any handover of that turn, and would rather have the bug mended or shown by a test of its own. The exception should go when the bug does.
 
@@ -909,3 +911,23 @@ So it is less strict in that case. A second reader objected to a first form, whi
 | The expected failures of wide-501, tools-603, 605, 608, 609 and 611, and state-502, 701 and 702 | They must pass, and have lost the other outcomes that they allowed. Those of `tarn recover` and imports have moved to `test_recoveries.py` and `test_going_back_on_kafka.py` | Stricter |
 | The expected failure of tools-604 | It no longer passes for a stall that is only named, and asks that it is named | Stricter |
 | `lenders-erased` | The bucket's links are slow from the erasure until the check of the loans | [It needs a standby that still lacks files](bugs/lenders-erased-had-a-quick-bucket.md). It asserts the same |
+
+## SQL rules that fill
+
+| test | change | why |
+| --- | --- | --- |
+| The oracle of upgrades | Three jobs in ten take partial values, and are checked as before. In the rest a new frame must be exact or null, and a new window exact. It draws a longer frame, and rules whose stages are alike | Partial values are no longer the default |
+| `test_a_row_that_has_waited_meets_the_new_condition_too`, `test_new_columns_and_rules_keep_all_other_state` and `test_a_changed_column_is_refused_until_…` | Their jobs take partial values. The last also asks for nulls without that | They read the values of a frame that has started empty |
+| `test_integers_stay_exact_…` | The sum and the least with a `Decimal` among the values are exact | They were floats, which is user-519 |
+| The expected failure of the column that is used too soon | It is in `test_sql_filling.py`, with a join of a minute | It now also shows that the upgrade passes once the rows have left |
+| The expected failures of console-501 to 504 | They are one test in `test_sql_state.py`, which asks for the exact text | Stricter |
+
+## Truncations, rejects and listed columns
+
+| test | change | why |
+| --- | --- | --- |
+| The Debezium oracle | It also repeats batches with a snapshot's rows, renames tables and sends the source back. A stop must name a message that has the manual's reason for it, and a tenth of the histories may stop, where a fifth could. A job that does not say which tables its topic has may stop at a truncation | Stricter, but for the last, which is [the new rule](routed-topics.md) |
+| `test_saved_debezium.py` | Its job says `tables="one"`. The fixture and the assertions are the same | Its topic is called `in` and its table `customers`, so the truncation of format 28's rows now asks |
+| The expected failures of tables-703, 704 and 709 | They ask for a stop that names the option, and for the right table with it | They had asked for opposite results from messages that look alike |
+| The expected failures of clients-801 to 807 | They are plain tests in `test_debezium_rows.py`. That of 803 asks for the stop, and that of 806 tries four names | Mended |
+| `a_reject_is_whole_or_else_marked_…` and `test_a_large_reject_is_cut_and_marked` | Replaced by a test in `format/rejected.rs` with the same messages and four limits, and by `test_rejects.py` on Kafka | They pinned the cut at 1,000,000 bytes, in a `TestRun` whose streams take any size |
