@@ -1,6 +1,6 @@
 # core-803: an erasure overflows the disks, and begins again
 
-**Found by** a test of erasures on small disks, with real processes, at ab14c33d. It is open.
+**Found by** a test of erasures on small disks, with real processes, at ab14c33d.
 
 **Showed.** Each worker's disk had 3.6 times the size of its primaries, which is enough by [the guide](../../docs/operations.md#disks), and was under 72% full. The status had no warning, and there was no fault.
 One `tarn erase` then cost 25 to 33 deaths for lack of space and 17 to 19 rollbacks in 50 s, and did not end in that time. That was so in three runs of three. No output was lost.
@@ -11,10 +11,9 @@ The disks were small and in memory, so the reserve of 32 MiB was soon used up. A
 **Cause.** This is from reading the code. A worker with a full disk takes no live step, but the merges that an erasure asks for go on (`next_merge` in `tarn-state/src/store/merging.rs`), and the last checkpoint's files stay beside the new ones.
 The leader begins the rewrite again after each change of roles (`purge` in `tarn-coordinator/src/operations/purge.rs`), and never asks whether the disks have room.
 
-**Likely fix.** Refuse the rewrite unless each worker has room for its replicas once more, and say how much is missing. Have merges and copies wait below the reserve.
+**Fix.** Before the rewrite, the leader asks each worker whether it has room for its whole replicas once more, beside its reserve. The erasure waits until all have, and says which disk lacks how much.
+Merges and copies still do not wait below the reserve, so space that something else takes meanwhile can end a worker, as in [core-802](core-802-full-disks-fail-the-job.md). Workers that share a disk each count all of its free space.
 
-**Test.** There is none yet, since it needs file systems of its own. These steps show it.
+**Cost.** It asks for what the guide does, which is more than the luckiest order of copies needs. By that count the disks of 4.1 times the primaries would wait too.
 
-1. Mount a tmpfs of 400 MiB on each of three workers' folders. Run a job with `--parallelism 3 --memory 128MiB --checkpoint-interval 10s`, which keeps 50 kB of incompressible state for each key.
-2. Send 7,000 keys, and take a checkpoint.
-3. Erase one key, and watch the rollbacks in the status.
+**Test.** `test_an_erasure_waits_for_room_to_rewrite_the_files` in `python/tests/test_erasure_room.py`. With disks of 400 MiB, the steps that first showed it now cost no death and no rollback.

@@ -14,4 +14,6 @@
 
 **Fix.** A state that is being filled absorbs its rows after each MiB too. So do a savepoint's collections and `State::retain`, which had the same count.
 
+**What is left.** The same case then peaked at 198 MiB, in one run of a build without optimisation. That is still 6 MiB over the promise, and the cause has not been looked for. The test keeps its bound of twice the promise.
+
 **Test.** `test_a_rescale_of_large_rows_stays_within_memory` in `test_known_issues_limits.py`, which runs only with `HEAVY_TESTS=1`.

@@ -8,8 +8,10 @@ The question spoke only of input that is read again. [The guide](../../docs/save
 **Cause.** Offsets that an import chooses become the tasks' positions, and get no record in the control store. So `Starting::first_offsets` finds none. `start_of` in `tarn-runtime/src/admission/import/running.rs` then trusts the code's setting if that is a time or `earliest`, which is the default.
 
 **Fix.** An import records the offsets that it gives a source, under that source's origin. If the parts say `Began::Given` and there is no record, as after an earlier release's import, Tarn asks for `--start-at`.
+An import that never came to read does not count, so the next replaces its record. The first form of this fix kept it (heirs-803).
 The record has no backup, so it also asks once a control store has been lost.
 
 **Cost.** A write to the control store for each such source.
 
 **Test.** `test_going_back_reads_nothing_from_before_the_start_that_an_import_gave_a_source` in `python/tests/test_going_back_on_kafka.py`.
+`test_going_back_does_not_begin_a_source_where_an_import_that_failed_would_have` in `test_recoveries.py` has the failed import.

@@ -9,5 +9,6 @@
 **Fix.** After a failed import, only that same import is made again, unless the job has never run. One that the job made earlier counts as done, so the job goes on from the state that failed to be taken on.
 One that the job has never made needs consent if it is behind the failed import in any partition. Asking for every such import was tried and undone, because `test_imports.py` rightly replaces a failed going back with a *later* savepoint and no consent.
 We had guessed that the record must note how far back the failed import went. Its stopping point has those offsets already.
+The first form of this compared only savepoints, and a test of that form showed that `--import` and `--start-at` still went back unasked (heirs-802). It now compares where each source would really begin.
 
 **Test.** `test_after_a_failed_import_a_leftover_from_does_not_take_the_job_back` in `python/tests/test_sources_read_again.py`, and `test_after_a_failed_import_an_older_savepoint_needs_consent` in `test_recoveries.py`.

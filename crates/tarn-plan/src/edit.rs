@@ -168,6 +168,8 @@ pub enum Errand {
     /// What would this primary find, if it made this erasure? The answer says that for each key of each change, unless the
     /// primary cannot tell yet.
     Find(Role, Edit),
+    /// The answer is how many bytes its disk lacks in order to hold all its replicas twice.
+    MissingRoom,
 }
 
 /// The files on a worker's disk that no local copy names, unless one of its standbys has yet to follow such a copy.

@@ -128,10 +128,24 @@ impl Starting {
         Ok(starting.decode(&stored)?.map(|record| record.offsets))
     }
 
-    /// Records where an import has the source called `stage` begin, unless that has begun before under the same origin.
-    pub async fn note_import(job: &Job, instance: &Instance, stage: &str, start: &FixedStart) -> Result<()> {
-        let record = Record { setting: String::new(), offsets: start.offsets.clone(), landmarks: Vec::new() };
-        imported(job, instance, stage, start.origin).swap(0, None, record.encode()).await.map(drop)
+    /// Records where an import has the source called `stage` begin, if its origin `is_new`. It also replaces the record of an
+    /// import that never came to read, as the job's unchanged count of `checkpoints` shows.
+    pub async fn note_import(
+        job: &Job,
+        instance: &Instance,
+        (stage, start): (&str, &FixedStart),
+        is_new: bool,
+        checkpoints: u64,
+    ) -> Result<()> {
+        let (store, setting) =
+            (imported(job, instance, stage, start.origin), format!("after {checkpoints} checkpoints"));
+        let stored = store.read().await?;
+        let earlier = Starting::of_stage(job, instance, stage.to_owned(), Began::default()).decode(&stored)?;
+        if earlier.map_or(is_new, |earlier| earlier.setting == setting) {
+            let record = Record { setting, offsets: start.offsets.clone(), landmarks: Vec::new() };
+            store.swap(stored.version, None, record.encode()).await?;
+        }
+        Ok(())
     }
 
     /// Where `setting` is now for the source called `stage`, by partition, as a [`FixedStart`] has it.

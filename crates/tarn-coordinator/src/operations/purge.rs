@@ -32,6 +32,7 @@ impl Course {
     /// Gives the disks that it could not reach, but for those of the workers that are called `wiped`.
     pub async fn purge(&self, wiped: &[String]) -> Result<Vec<Disk>, Refusal> {
         self.outwait_old_frames().await?;
+        self.await_room().await?;
         let away = loop {
             // A standby that takes over has old files, so any change of roles starts this again. No primary rewrites twice.
             let epoch = self.rewrite_files().await?;
@@ -103,6 +104,23 @@ impl Course {
             persist("remove what an import has left", remove).await.map_err(|why| fail(why.message))?;
         }
         Ok(())
+    }
+
+    /// Returns once no worker says that it lacks the room to hold its old files beside the new ones. One that ran out would end.
+    async fn await_room(&self) -> Result<(), Refusal> {
+        let began = Instant::now();
+        loop {
+            let members = self.next_record().await?.assignment.members.clone();
+            let asked = Vec::from_iter(members.iter().map(|worker| ask(&self.process, worker, Errand::MissingRoom)));
+            let answers: Vec<Option<u64>> = join_all(asked).await;
+            let missing = answers.into_iter().zip(&members).filter_map(|(bytes, worker)| Some((bytes?, &worker.name)));
+            let Some((bytes @ 1.., name)) = missing.max() else { return Ok(()) };
+            self.tell(format!(
+                "erased; waiting for room to rewrite the files: the disk of {name} needs {} MiB more, so free some or add workers",
+                bytes.div_ceil(1 << 20)
+            ));
+            pause(began).await;
+        }
     }
 
     /// Returns once every primary of the epoch that it gives has only new files.

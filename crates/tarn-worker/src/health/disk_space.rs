@@ -60,6 +60,11 @@ impl DiskSpace {
         self.free_bytes.load(Relaxed).checked_sub(2 * self.reserve_bytes())
     }
 
+    /// How much more it would need in order to write so much, and keep its reserve.
+    pub fn missing_bytes(&self, size_bytes: u64) -> u64 {
+        (size_bytes + self.reserve_bytes()).saturating_sub(self.free_bytes.load(Relaxed))
+    }
+
     pub fn is_short(&self) -> bool {
         self.spare_bytes().is_none()
     }
@@ -136,6 +141,13 @@ fn used_bytes(dir: &Path) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rewrite_needs_its_room_beside_the_reserve() {
+        let space = DiskSpace::new(Path::new(".")).unwrap();
+        space.free_bytes.store(RESERVE_BYTES_MIN + 100, Relaxed);
+        assert_eq!([0, 100, 130].map(|size_bytes| space.missing_bytes(size_bytes)), [0, 0, 30]);
+    }
 
     #[test]
     fn changes_that_wait_for_a_cut_leave_half_of_the_room_above_the_reserve() {

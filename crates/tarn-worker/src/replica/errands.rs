@@ -57,6 +57,13 @@ pub(crate) async fn serve(process: Arc<Process>, mut stream: Socket) -> Result<(
             let place = Disk::of(&process.job.settings).place;
             net::write(&mut stream, &(place, leftovers(process, checkpoint).await?)).await
         }
+        Errand::MissingRoom => {
+            let size_bytes = visit(&process, |_, replicas, _| {
+                let whole = replicas.values().filter(|replica| !replica.keeper().is_thin());
+                whole.filter_map(|replica| Some(replica.state.as_ref()?.stats().size_bytes)).sum()
+            });
+            net::write(&mut stream, &process.disk_space.missing_bytes(size_bytes.await?)).await
+        }
         Errand::Models(order) => {
             let readiness = process.models.obey(&order);
             process.inbox.wake();

@@ -19,12 +19,13 @@ use crate::refusal::Refusal;
 use crate::{migration, models, stored_record};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use consent::id_to_go_back;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::Stdio;
 use tarn_connectors::ControlStore;
 use tarn_connectors::retry::{Backoff, persist};
 use tarn_plan::program::{IMPORT_OF, Plan};
-use tarn_plan::savepoint::{Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, Rows};
+use tarn_plan::savepoint::{FixedStart, Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, Rows};
 use tarn_protocol::{Assignment, Epoch, JobPhase, Progress, Provenance, Record, Tick, wire};
 use tokio::io::AsyncWriteExt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -115,6 +116,8 @@ struct Draft {
     former: former::Former,
     provenance: Provenance,
     epoch: Epoch,
+    /// Where the sources that start afresh would begin now.
+    starts: BTreeMap<String, FixedStart>,
 }
 
 impl Draft {
@@ -126,9 +129,10 @@ impl Draft {
         let provenance = provenance_after(job, record, origin.as_ref())?;
         shadow::vet_outputs(job, record, provenance.shadow.as_ref())?;
         // They are looked up again once the state is written, which may take hours.
-        starts::fix(job, &instance, record, (&former.afresh, &former.heirs), origin.as_ref(), None).await?;
+        let starts =
+            starts::fix(job, &instance, record, (&former.afresh, &former.heirs), origin.as_ref(), None).await?;
         let saved_in = origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default();
-        Ok(Draft { origin, instance, former, provenance, epoch: record.assignment.epoch.max(saved_in).next() })
+        Ok(Draft { origin, instance, former, provenance, starts, epoch: record.assignment.epoch.max(saved_in).next() })
     }
 
     /// Each attempt draws a word, and so writes a checkpoint of its own. The job's first pruning removes those that no record
@@ -189,7 +193,7 @@ fn provenance_after(job: &Job, record: &Record, origin: Option<&Origin>) -> Resu
 async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>> {
     migration::require_stop(record)?;
     let (start, draft) = (&job.settings.start, Draft::new(job, record).await?);
-    let takeover = outputs::vet(job, &draft.instance, record, draft.origin.as_ref()).await?;
+    let takeover = outputs::vet(job, record, &draft).await?;
     consent::require(job, record, draft.origin.as_ref(), &draft.former.afresh, &takeover, ask).await?;
 
     let (tick, rows) = match start.import_shares {
@@ -205,6 +209,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         former: former::Former { plan: mut former, afresh, mut news, heirs },
         provenance,
         epoch,
+        ..
     } = draft;
     former.starts = starts::fix(job, &instance, record, (&afresh, &heirs), origin.as_ref(), Some(rows)).await?;
     running::note_starts(job, &instance, record, &former.starts).await?;

@@ -1,7 +1,7 @@
 //! Whose outputs a job that starts from a savepoint would write, and what it takes to make them its own.
 
 use super::starts::Afresh;
-use super::{has_never_run, is_unused_import, read_record, repeats_unused_import, sources};
+use super::{Draft, has_never_run, is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
 use crate::continuity::input_check::{offsets_in, sort, sound_part};
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Position, StartingOffsets};
 use tarn_plan::program::Plan;
-use tarn_plan::savepoint::{Origin, TableSink};
+use tarn_plan::savepoint::{FixedStart, Origin, TableSink};
 use tarn_protocol::{Epoch, Record, Role, VertexId};
 use tokio::time::sleep;
 
@@ -32,7 +32,8 @@ pub(super) enum Takeover {
 }
 
 /// Refuses a start that would harm another job, or a run of this one that is still alive.
-pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin: Option<&Origin>) -> Result<Takeover> {
+pub(super) async fn vet(job: &Job, record: &Record, draft: &Draft) -> Result<Takeover> {
+    let (instance, origin) = (&draft.instance, draft.origin.as_ref());
     let standstill = || sleep(job.settings.silence * STANDSTILL_SILENCES);
     if record.version > 0 {
         let (survivor, ()) = tokio::join!(find_survivor(job, list_processes(job).await?), standstill());
@@ -53,7 +54,7 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
                  new control store too, with another --etcd or --dir"
             );
         }
-        let goes_back = !is_unused_import(record) || is_behind_unused_import(job, instance, record, origin).await?;
+        let goes_back = !is_unused_import(record) || is_behind_unused_import(job, record, draft).await?;
         return Ok(if goes_back { Takeover::GoingBack } else { Takeover::None });
     }
     let Err(rival) = persist("look at the job's outputs", || instance.stores.output.vet_new()).await else {
@@ -83,21 +84,30 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
     Ok(Takeover::Retiring(original.into(), counts_from.unwrap_or_default()))
 }
 
-/// Whether the job would read input again that the import which it has yet to use has read. Nobody has consented to that.
-async fn is_behind_unused_import(
-    job: &Job,
-    instance: &Instance,
-    record: &Record,
-    origin: Option<&Origin>,
-) -> Result<bool> {
-    let Some(origin) = origin.filter(|_| !repeats_unused_import(job, record)) else { return Ok(false) };
+/// Whether the job would read input again that the import which it has yet to use has passed. Nobody has consented to that.
+async fn is_behind_unused_import(job: &Job, record: &Record, draft: &Draft) -> Result<bool> {
+    if has_never_run(record) {
+        return Ok(false);
+    }
     let unused = plan_of(record.job_of_checkpoint())?;
-    for (vertex, planned) in unused.vertices.iter().enumerate() {
-        let Some(stream) = &planned.source else { continue };
-        let saved = origin.inputs.get(saved_name(&origin.plan, &planned.stages[0], stream));
-        let saved = |partition| saved.and_then(|it| it.partitions.get(partition)).map_or(0, |at| at.offset);
-        let own = offsets_read(instance, record, &unused, VertexId(vertex)).await?;
-        if own.iter().any(|(partition, offset)| saved(partition) < *offset) {
+    let of_start = |start: &FixedStart| (0..).zip(start.offsets.iter().map(|it| it.unwrap_or(0))).collect();
+    for source in &job.plan.vertices {
+        let Some((stream, stage)) = source.source.as_ref().zip(source.stages.first()) else { continue };
+        let vertex = source_in(&unused, stage, stream);
+        let of_stream = unused.starts.values().find(|it| it.stream.as_ref() == Some(stream));
+        let passed: BTreeMap<u32, u64> = match (unused.starts.get(stage), vertex) {
+            (Some(start), _) => of_start(start),
+            (None, Some(vertex)) => offsets_read(&draft.instance, record, &unused, VertexId(vertex)).await?,
+            (None, None) => of_stream.map(of_start).unwrap_or_default(),
+        };
+        let saved = draft.origin.as_ref().and_then(|it| it.inputs.get(saved_name(&it.plan, stage, stream)));
+        let next: BTreeMap<u32, u64> = match (draft.starts.get(stage), saved) {
+            (Some(start), _) => of_start(start),
+            (None, saved) => {
+                saved.iter().flat_map(|it| &it.partitions).map(|(number, at)| (*number, at.offset)).collect()
+            }
+        };
+        if passed.iter().any(|(partition, offset)| next.get(partition).unwrap_or(&0) < offset) {
             return Ok(true);
         }
     }

@@ -36,11 +36,9 @@ pub(super) async fn note_starts(
 ) -> Result<()> {
     for (stage, start) in starts {
         let Some(stream) = &start.stream else { continue };
-        // Such a source first began elsewhere.
-        if origin_of(instance, record, stage, stream).await? != Some(start.origin) {
-            let note = || Starting::note_import(job, instance, stage, start);
-            persist("reach the control store", note).await.map_err(Refusal::from)?;
-        }
+        let is_new = origin_of(instance, record, stage, stream).await? != Some(start.origin);
+        let note = || Starting::note_import(job, instance, (stage, start), is_new, record.progress.checkpoints);
+        persist("reach the control store", note).await.map_err(Refusal::from)?;
     }
     Ok(())
 }
