@@ -80,14 +80,14 @@ def test_going_back_does_not_begin_a_source_where_an_import_that_failed_would_ha
     with launch(tmp_path, COUNTS + more, "--from=monday", "--start-at=refunds=latest", "--yes") as job:
         job.await_protection()
         job.send("refunds", "first")
-        assert job.values("paid", 1) == ["first"]
+        assert job.values("paid", 1) == ['"first"']
         stop(job)
     with launch(tmp_path, COUNTS + more, "--from=sunday", "--yes") as job:
         job.await_protection()
         job.values("paid", 2)
         # It is complete only once all earlier output has been committed.
         job.tarn("savepoint", str(tmp_path / "after"))
-        assert job.values("paid", 2) == ["first", "first"]
+        assert job.values("paid", 2) == ['"first"'] * 2
 
 
 def test_the_writes_of_a_source_that_has_lost_its_part_keep_their_keys(tmp_path: Path) -> None:
