@@ -29,6 +29,7 @@ A step takes `a + b * n`. Two steps in a row whose sizes differ by half or more 
 | A fixed cost for bytes, and another for timers | Each would take the other's time for fixed, and they could raise each other without end (reasoned). There is one, measured only when both loads have changed |
 | Delete `map_batch`'s own figure, the quickest call | Under a trickle all steps have one record, so nothing is measured, and a burst would wait for up to eight calls (reasoned). It stays as a lower bound |
 | Take a smaller step that was slower as all fixed | An existing test caught this: a stage that turned slow kept its full budget. Only what both steps took counts |
+| Measure a step only in bytes and timers | One large record that took as long as a small one made all of the time look fixed ([heirs-801](bugs/heirs-801-a-large-record-vouched-for-small-ones.md)) |
 | Let a budget lapse from a step's start | After a fixed cost of half a second it lapsed as fast as it grew |
 
 ## Slices

@@ -930,3 +930,8 @@ So it is less strict in that case. A second reader objected to a first form, whi
 | The expected failures of tables-703, 704 and 709 | They ask for a stop that names the option, and for the right table with it | They had asked for opposite results from messages that look alike |
 | The expected failures of clients-801 to 807 | They are plain tests in `test_debezium_rows.py`. That of 803 asks for the stop, and that of 806 tries four names | Mended |
 | `a_reject_is_whole_or_else_marked_…` and `test_a_large_reject_is_cut_and_marked` | Replaced by a test in `format/rejected.rs` with the same messages and four limits, and by `test_rejects.py` on Kafka | They pinned the cut at 1,000,000 bytes, in a `TestRun` whose streams take any size |
+
+## Bounded steps
+
+- The tests in `step_budget.rs` pass `Budget::note` a `Load`, which also has the step's records. Their figures and assertions are as they were.
+- The expected failures of limits-502 to 506, 510, 511 and 512 are now plain tests in `test_limits.py`. That of limits-508 waited for memory to grow over twelve models. `test_replaced_models.py` instead waits for one to be freed, and runs in CI.

@@ -7,6 +7,8 @@
 //! A budget stays small only while a larger step would be slower. So the [part of a step's time](FixedCost) that taking
 //! less would not save is measured too, and a step may spend as much again on its input.
 
+pub(crate) use super::fixed_cost::Load;
+
 use super::fixed_cost::FixedCost;
 use std::time::{Duration, Instant};
 
@@ -75,16 +77,17 @@ impl Budget {
     }
 
     /// Learns from a step that began at `started`. Returns whether it took about all the input that it was allowed.
-    pub fn note(&mut self, started: Instant, took: Duration, bytes: usize, timers: usize) -> bool {
+    pub fn note(&mut self, started: Instant, took: Duration, load: Load) -> bool {
+        let Load { bytes, timers, .. } = load;
         let was_full = bytes >= self.bytes(started).min(self.bytes.affordable * 3 / 4).max(1);
-        let (fixed, wants_probe) = self.fixed_cost.note(took, [bytes, timers], STEP_TIME);
+        let (fixed, probe) = self.fixed_cost.note(took, load, STEP_TIME);
         // A long step is no lull, so a budget lapses only from its end.
         let ended = started + took;
         self.bytes.note(ended, took - fixed, self.step_time.max(fixed), bytes);
         self.timers.note(ended, took - fixed, STEP_TIME.max(fixed), timers);
-        if wants_probe {
-            self.bytes.allow(2 * bytes);
-            self.timers.allow(2 * timers);
+        if let Some(probe) = probe {
+            self.bytes.allow(probe.bytes);
+            self.timers.allow(probe.timers);
         }
         was_full
     }
@@ -113,7 +116,7 @@ impl Allowance {
             // A shortened step's time may be mostly its fixed cost, which taking less would not lower.
             fits_in(allowed).max(fits_in(STEP_TIME).min(self.first)).clamp(1, self.affordable)
         } else {
-            fits_in(allowed).min(self.affordable.max(taken) * 2).max(self.affordable).min(self.most)
+            fits_in(allowed).min(self.affordable * 2).max(self.affordable).min(self.most)
         };
     }
 }
@@ -124,10 +127,14 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
+    fn load(bytes: usize, timers: usize) -> Load {
+        Load { bytes, records: bytes.div_ceil(RECORD_BYTES), timers }
+    }
+
     /// A budget after many full steps that were quick.
     fn at_full_speed(now: Instant) -> Budget {
         let mut budget = Budget::new(now, false, 1);
-        (0..20).for_each(|_| _ = budget.note(now, MS, budget.bytes(now), 0));
+        (0..20).for_each(|_| _ = budget.note(now, MS, load(budget.bytes(now), 0)));
         assert_eq!(budget.bytes(now), STEP_BYTES_MAX);
         budget
     }
@@ -136,9 +143,9 @@ mod tests {
     fn one_slow_step_is_enough_to_come_down_to_a_single_record() {
         let now = Instant::now();
         let mut budget = at_full_speed(now);
-        budget.note(now, 50 * MS * 1000, 20 * 1000, 0);
+        budget.note(now, 50 * MS * 1000, load(20 * 1000, 0));
         assert_eq!((budget.bytes(now), budget.part_bytes(now, 80_000)), (1, Some(1)));
-        (0..20).for_each(|_| _ = budget.note(now, MS / 10, budget.bytes(now).max(20), 0));
+        (0..20).for_each(|_| _ = budget.note(now, MS / 10, load(budget.bytes(now).max(20), 0)));
         assert_eq!((budget.bytes(now), budget.part_bytes(now, 80_000)), (STEP_BYTES_MAX, None));
     }
 
@@ -150,7 +157,7 @@ mod tests {
         let step = |_| {
             let records = budget.bytes(*now).div_ceil(RECORD_BYTES);
             let took = fixed.mul_f64(0.9 + 0.2 * random.f64()) + each * records as u32;
-            budget.note(*now, took, records * RECORD_BYTES, 0);
+            budget.note(*now, took, load(records * RECORD_BYTES, 0));
             *now += took;
             records as u32
         };
@@ -192,6 +199,26 @@ mod tests {
     }
 
     #[test]
+    fn a_large_record_does_not_vouch_for_many_small_ones() {
+        for (first_large, large_count) in (1..30).flat_map(|first| [(first, 1), (first, 12)]) {
+            let mut now = Instant::now();
+            let mut budget = Budget::new(now, true, 1);
+            let is_large = |index: usize| (100 + first_large..100 + first_large + large_count).contains(&index);
+            let mut sizes = (0..).map(|index| if is_large(index) { 50_000 } else { 10 });
+            for step in 0..200 {
+                let (room, mut load) = (budget.bytes(now), load(0, 0));
+                while load.bytes < room {
+                    (load.bytes, load.records) = (load.bytes + sizes.next().unwrap(), load.records + 1);
+                }
+                assert!(step == 0 || load.records <= 8, "{} records of 20 ms in step {step}", load.records);
+                let took = 20 * MS * load.records as u32;
+                budget.note(now, took, load);
+                now += took;
+            }
+        }
+    }
+
+    #[test]
     fn a_budget_that_is_not_used_lapses() {
         let now = Instant::now();
         assert_eq!(at_full_speed(now).bytes(now + 10_000 * MS), FIRST_BYTES);
@@ -202,7 +229,7 @@ mod tests {
         let now = Instant::now();
         let mut budget = at_full_speed(now);
         assert_eq!(budget.timers(now), Some(8));
-        budget.note(now, 80 * MS, 0, 8);
+        budget.note(now, 80 * MS, load(0, 8));
         assert_eq!(budget.timers(now), Some(1));
     }
 }

@@ -11,7 +11,7 @@ mod timing;
 use super::Process;
 use super::inbox::Call;
 use super::net::connection::PACKET_BYTES_MAX;
-use super::pacing::step_budget::{Budget, STEP_BYTES_MAX, STEP_TIMERS_MAX};
+use super::pacing::step_budget::{Budget, Load, STEP_BYTES_MAX, STEP_TIMERS_MAX};
 use super::sink::limits::LoggedLimits;
 use super::source::Source;
 use super::source::delay::WatermarkDelay;
@@ -585,7 +585,8 @@ impl TaskRunner {
         let barred_timers = timers_max == Some(0) && first_due_us.is_some_and(|due_us| due_us <= self.clock_us);
         let may_have_timers_left = has_timers_left || barred_timers || timers >= STEP_TIMERS_MAX;
         self.precedence.note_step(self.clock_us, first_due_us, taken_bytes > 0, may_have_timers_left);
-        self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
+        let load = Load { bytes: taken_bytes, records: self.output.records as usize, timers };
+        self.was_full = self.budget.note(started, took.saturating_sub(excused), load) || has_timers_left;
         if let Some(delay) = &mut self.delay {
             delay.note(self.stages.watermark().unwrap_or_default(), started);
         }
