@@ -52,6 +52,24 @@ SQL puts several rolling aggregates behind one sort, and they hold no records, s
 | Only show the peers that the worker is alive | It frees no memory |
 | Remove a range's values ahead of its next record | It would not bound a jump of the watermark |
 
+## With real processes
+
+These are single runs of the cases that first showed the bugs. The build was not optimised and the machine was crowded, so the times say little. Kestrel was not measured.
+
+| case | before | after |
+| --- | --- | --- |
+| 300,000 distinct visitors in a window | Hours | 16 s |
+| A heavier model | 63 scores a second | 5,500 |
+| Answers of 50 kB behind a slow call | 773 MiB | 134 MiB |
+| A million peers | 1,090 MiB | 152 MiB. It took 205 s, where the case allows an optimised build 100 |
+| A sliding window of 200,000 values | 1,161 MiB | 109 MiB, with one eviction whose cause was not looked for |
+| 15 models with cycles | 953 MiB | 161 MiB |
+| A left join's first and last record | 8 and 55 µs | 88 and 85 µs |
+| Lookups under 4,096 open files | 30 rollbacks | None |
+| A burst leaves a range | 634 MiB and an eviction, for 2.5 million | 63 MiB and none, for 600,000 on a `memory` of 64 MiB. This build was too slow to set up the full case |
+
+The test of distinct values in `test_limits.py` allows 4 s of the processor for 4,000 rows. This build passed that mark as the set grew, and an optimised one has not been tried.
+
 ## What is left
 
 - A slice goes by records and not by bytes, so 4,096 peers of 100 kB are 400 MB. The merge also holds one record for each run, which passes a slice at 16 million peers.
