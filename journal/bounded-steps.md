@@ -29,6 +29,7 @@ A step takes `a + b * n`. Two steps in a row whose sizes differ by half or more 
 | A fixed cost for bytes, and another for timers | Each would take the other's time for fixed, and they could raise each other without end (reasoned). There is one, measured only when both loads have changed |
 | Delete `map_batch`'s own figure, the quickest call | Under a trickle all steps have one record, so nothing is measured, and a burst would wait for up to eight calls (reasoned). It stays as a lower bound |
 | Take a smaller step that was slower as all fixed | An existing test caught this: a stage that turned slow kept its full budget. Only what both steps took counts |
+| Measure a step only in bytes and timers | One large record that took as long as a small one made all of the time look fixed ([heirs-801](bugs/heirs-801-a-large-record-vouched-for-small-ones.md)) |
 | Let a budget lapse from a step's start | After a fixed cost of half a second it lapsed as fast as it grew |
 
 ## Slices
@@ -50,6 +51,24 @@ SQL puts several rolling aggregates behind one sort, and they hold no records, s
 | Go on only as the watermark and the budget allow | After a takeover the watermark comes back only if frames are taken, and a stopping job fires no timers |
 | Only show the peers that the worker is alive | It frees no memory |
 | Remove a range's values ahead of its next record | It would not bound a jump of the watermark |
+
+## With real processes
+
+These are single runs of the cases that first showed the bugs. The build was not optimised and the machine was crowded, so the times say little. Kestrel was not measured.
+
+| case | before | after |
+| --- | --- | --- |
+| 300,000 distinct visitors in a window | Hours | 16 s |
+| A heavier model | 63 scores a second | 5,500 |
+| Answers of 50 kB behind a slow call | 773 MiB | 134 MiB |
+| A million peers | 1,090 MiB | 152 MiB. It took 205 s, where the case allows an optimised build 100 |
+| A sliding window of 200,000 values | 1,161 MiB | 109 MiB, with one eviction whose cause was not looked for |
+| 15 models with cycles | 953 MiB | 161 MiB |
+| A left join's first and last record | 8 and 55 µs | 88 and 85 µs |
+| Lookups under 4,096 open files | 30 rollbacks | None |
+| A burst leaves a range | 634 MiB and an eviction, for 2.5 million | 63 MiB and none, for 600,000 on a `memory` of 64 MiB. This build was too slow to set up the full case |
+
+The test of distinct values in `test_limits.py` allows 4 s of the processor for 4,000 rows. This build passed that mark as the set grew, and an optimised one has not been tried.
 
 ## What is left
 

@@ -938,3 +938,8 @@ It now does so too if the writer says that only after the thaw. It still demands
 - The test of twenty days in `test_backlogs.py` also runs with a rescale and with a savepoint in place of its kill.
 - `a_source_leaves_a_merge_only_once_the_watermark_of_its_backlog_is_out` has lost its assertion on a stopping source that leaves a merge at once, since none does any more.
 - The tests of time-701 to time-704 and of core-603 are plain tests now, in `test_moments.py` and `test_old_answers.py`. That of time-702 asks for the refusal.
+
+## Bounded steps
+
+- The tests in `step_budget.rs` pass `Budget::note` a `Load`, which also has the step's records. Their figures and assertions are as they were.
+- The expected failures of limits-502 to 506, 510, 511 and 512 are now plain tests in `test_limits.py`. That of limits-508 waited for memory to grow over twelve models. `test_replaced_models.py` instead waits for one to be freed, and runs in CI.
