@@ -395,7 +395,8 @@ impl<'a> Upgrade<'a> {
     fn find_loss(&self, output: &str, routes: &[Route]) -> Option<String> {
         let stored = self.stored_routes(output);
         let (matching, consent) = (self.matching(output, &stored, routes), self.discarding(output));
-        if let Some(stage) = matching.find_move(|source| self.is_inherited(source)) {
+        let goes_on = |source: &str| self.is_inherited(source) || self.former.terms.moved_sources.contains(source);
+        if let Some(stage) = matching.find_move(goes_on) {
             return Some(format!(
                 "{output} would miss the rows that wait in {stage}, or get them twice, since it has moved past that. Put it back, \
                  or accept that with {consent} If one rule is only edited and another is added or dropped, make two upgrades"
