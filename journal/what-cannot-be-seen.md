@@ -17,6 +17,11 @@ The cure is known: copy the record for any function that names a global whose cl
 Rules are compiled in, so they change only with a release. A window's row goes by the local clock, and its timer by the instant. If the end moves later, the window could be set again when its timer fires. If it moves earlier, all timers must be read at the upgrade. Neither has been built.
 Records that the old rules have put in the wrong window cannot be moved in any case, since a window keeps only its value.
 
+## An import while filling
+
+A stage of features that is filling stays so after an import. Its files may be the whole history, or an edited export of that very stage, and the two look alike. A key that they lack says nothing either.
+To end the filling would give partial values for the second. An operator who knows that the files are whole can say `while_filling="partial"`, which then gives the true values.
+
 ## Other systems
 
 | assumption | now |

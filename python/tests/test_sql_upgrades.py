@@ -173,3 +173,13 @@ def test_the_refusal_names_the_window_of_the_rule_that_has_gone(rehearsal: Rehea
     one, other = (f"INSERT INTO o {ALIKE['window'].format(it)};" for it in [1, 2])
     first, second = TABLES + one + other, TABLES + other
     assert change(rehearsal, first, second + advised(rehearsal, first, second)) == [(0, 20), (1, 24)]
+
+
+def test_a_stage_that_is_discarded_under_its_former_name_goes_to_no_other(rehearsal: Rehearsal) -> None:
+    rule = f"INSERT INTO o SELECT id, count(*) {FRAME.format(1)} AS {{}} FROM t WHERE card {{}};".format
+    first, second = (TABLES + rule("a", "= 9") + rule("b", it) for it in ["= 0", "< 1"])
+    second += advised(rehearsal, first, second)
+    assert (2, None) in change(rehearsal, first, second)
+    refusal = change(rehearsal, first, TABLES + rule("a", "= 9"))
+    [discard] = re.findall(r"DISCARD STATE 'o.by-card-.*?;", refusal)
+    assert change(rehearsal, first, second + discard) == [(0, 1), (4, None), (6, None)]

@@ -33,8 +33,12 @@ fn is_named_after(name: &str, stem: &str) -> bool {
 impl<'a> Pairing<'a> {
     pub fn new(own: &'a Version, former: &'a Plan) -> Pairing<'a> {
         let (hints, notes) = (&former.terms.hints, Notes::of(former));
+        let is_given_up = |stage: &str| {
+            own.discards.iter().any(|it| it.stage == stage && it.version > former.version) && own.kept(stage).is_none()
+        };
         let is_like = |own: &Kept, stage: &str| {
             is_named_after(stage, &own.stem)
+                && !is_given_up(stage)
                 && hints.get(stage).and_then(|it| it.get(DEFINITION)) == own.terms.get(&Term::Definition)
         };
         // Up to stored format 28, a plan had only the meanings of the aggregates that had names.
