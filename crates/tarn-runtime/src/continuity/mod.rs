@@ -7,4 +7,5 @@ pub mod former_sinks;
 pub mod gaps;
 pub mod input_check;
 pub mod loads;
+pub mod origins;
 pub mod reload;

@@ -29,15 +29,11 @@ fn records_hardly_wait_for_new_standbys() {
     }
 }
 
-/// wide-501. Only a primary has its task's state as of a checkpoint's cut, so nobody else can upload its part.
+/// wide-501. A standby that joins after a checkpoint's cut has no reserve of it.
 #[test]
 #[should_panic(expected = "the checkpoint was given up")]
-fn a_checkpoint_outlives_the_death_of_a_primary_that_owes_a_part() {
-    let (mut sim, checkpoint, _) = checkpoints::start();
-    sim.crash(sim.primary(MIDDLE));
-    sim.run_until_next(Moment::Checkpoint);
-    let complete = sim.record().progress.checkpoint;
-    sim.finish();
+fn a_checkpoint_outlives_the_deaths_of_a_standby_and_then_its_primary() {
+    let (checkpoint, complete) = checkpoints::lose_every_copy_of_a_cut(Sim::crash);
     assert!(complete == checkpoint, "the checkpoint was given up");
 }
 

@@ -285,6 +285,14 @@ fn a_batch_that_is_written_twice_leaves_no_snapshots_row_in_place_of_a_later_cha
 }
 
 #[test]
+fn a_snapshots_row_that_changes_nothing_lets_no_repeat_through() {
+    let write = |op, lsn, v: &str| of_postgres(op, lsn, json!({"v": v}), Value::Null);
+    let changes = [write("c", 1, "open"), write("u", 20, "blocked")];
+    let messages = [&changes[..], &[write("r", 30, "blocked")], &changes].concat();
+    assert_eq!(values::<String>("", messages).unwrap(), ["open", "blocked", "blocked"]);
+}
+
+#[test]
 fn a_null_in_place_of_a_large_list_that_has_no_placeholder_is_in_doubt() {
     let nulled = |list: Value, more| {
         let messages =
@@ -370,8 +378,83 @@ fn a_change_has_the_time_of_its_commit_and_an_incremental_snapshot_moves_no_wate
     Ok(())
 }
 
+#[test]
+fn a_truncation_that_meets_another_name_asks_whether_that_is_the_same_table() -> Outcome {
+    let of = |table: &str, op, key, lsn: u64| {
+        let source = json!({"table": table, "ts_us": START_US + lsn, "lsn": lsn});
+        let value = json!({"op": op, "after": {"level": 0, "notes": ""}, "source": source}).to_string().into();
+        RawMessage { value, ..change(op, key, 0, Value::Null) }
+    };
+    let (insert, truncation) = (of("clients", "c", Some(1), 1), of("customers", "t", None, 2));
+    for messages in [[insert.clone(), truncation.clone()], [truncation, insert]] {
+        let has_row = |format| {
+            let mut run = TestRun::new(job_of(format), 1)?;
+            feed(&mut run, messages.clone()).map(|()| run.take_text("out").pop().is_some_and(|it| it != "[1,null]"))
+        };
+        assert!(has_row(bare()).unwrap_err().to_string().contains("one_table()"));
+        assert_eq!((has_row(bare().one_table())?, has_row(bare().several_tables())?), (false, true));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_decimal_is_in_doubt_by_the_size_that_postgres_stores() {
+    let nulled = |digits: String| {
+        let row = |v: &str| {
+            let times = String::from_iter((0..80).map(|it| format!(r#""at{it}": "2025-01-01T00:00:00.123456Z", "#)));
+            let value = of_postgres("u", 1 + 20 * u64::from(v == "null"), json!("row"), Value::Null).value;
+            let value = String::from_utf8(value).unwrap().replace(r#""row""#, &format!(r#"{{{times}"v": {v}}}"#));
+            RawMessage { value: value.into(), ..write(1, 0, "") }
+        };
+        values::<Option<String>>("v numeric(38, 18)", [row(&digits), row("null")]).map(|all| all[1].is_none())
+    };
+    assert_eq!(nulled("5.000000000000000000".into()), Ok(true));
+    assert_eq!(nulled(format!("-{}.{}", "9".repeat(20), "9".repeat(18))), Ok(true));
+    assert!(nulled(format!("{}.5", "9".repeat(300))).unwrap_err().contains("REPLICA IDENTITY FULL"));
+}
+
+#[test]
+fn an_update_at_an_earlier_offset_is_passed_over_only_if_it_is_old_and_lacks_its_row() -> Outcome {
+    let mut run = TestRun::new(job_of(bare()), 1)?;
+    let history = [write(1, 1, "a"), write(1, 4, UNCHANGED), write(1, 7, "b"), write(1, 10, UNCHANGED)];
+    feed(&mut run, history.clone())?;
+    run.take("out");
+    // The last is from a topic that has been made anew.
+    for (offset, message) in [(1, &history[1]), (3, &history[3]), (0, &write(1, 13, UNCHANGED))] {
+        run = run.restart_as(job_of(bare()), 1)?;
+        run.send_at("in", message, (0, offset), None);
+        run.step()?;
+    }
+    assert_eq!(run.take_text("out"), [r#"[1,{"level":10,"notes":"b"}]"#, r#"[1,{"level":13,"notes":"b"}]"#]);
+    Ok(())
+}
+
+#[test]
+fn a_commit_behind_a_snapshot_holds_from_its_own_time_and_in_place_of_the_snapshots_row() -> Outcome {
+    let job = Job::new("test");
+    job.timed_debezium_source::<u8, Row>("table", "in", bare(), Watermarks::lagging(Duration::ZERO)).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    let row = change("r", Some(1), 30, json!({"level": 6, "notes": ""}));
+    feed(&mut run, [write(1, 3, ""), row, write(1, 6, ""), change("t", None, 9, Value::Null), write(1, 60, "")])?;
+    let versions = take::<Change<u8, Row>>(&mut run, "out").into_iter();
+    let versions = Vec::from_iter(versions.map(|it| (it.time_us - START_US, it.value.map(|row| row.level))));
+    assert_eq!(
+        versions,
+        [(1, Some(3)), (10, Some(6)), (2, Some(6)), (10, Some(6)), (3, None), (10, None), (20, Some(60))]
+    );
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
+
+    /// clients-807
+    #[test]
+    #[should_panic(expected = "the job has stopped")]
+    fn a_null_of_json_fills_an_optional_list() {
+        let insert = of_postgres("c", 1, json!({"v": "null"}), Value::Null);
+        assert_eq!(values::<Option<Vec<u8>>>("v jsonb", [insert]).expect("the job has stopped"), [None]);
+    }
 
     #[test]
     #[should_panic(expected = "the old text has stayed")]
