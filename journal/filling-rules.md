@@ -31,11 +31,26 @@ The new version reads the last checkpoint's metas before the old one stops. A ch
 - **That a source always knows its watermarks.** It kept none if no stage waited for them, which is so before a job's first frame. Nine tests failed.
 - **That any changed condition on such a field should be refused.** A rule that is added and then tuned has left those rows out already. So a plan notes what each missing field comes to, and only a new harm counts.
 
+## What a second pair of eyes found
+
+| id | found | now |
+| --- | --- | --- |
+| edits-801 | Taking `'partial'` out made full frames of `ROWS` null again, since nothing had counted their rows | They are always counted |
+| edits-802 | `coalesce` of two new columns was accepted, and then refused every later upgrade. A plan noted each field alone | A column whose meaning has not changed is allowed |
+| edits-804 | A lag that an earlier upgrade had shortened dated the gap too early | The source keeps that time as a gap of its own |
+| edits-805 | A new frame over a new aggregate, or over a new column behind a join, was partial | It depends on the gaps of fields too |
+| edits-806 | A column was accepted too soon behind a long session, or a join whose other table was idle | A session always asks for consent, and an idle table counts by its lag |
+
 ## Tests and costs
 
 `python/tests/test_sql_filling.py` has each kind of stage, and real processes with a kill, a savepoint and a backfill. [The oracle](waiting-rows.md#the-oracle) holds each value to DuckDB's.
 
-ORACLE
+| planner | seeds | jobs that failed |
+| --- | --- | --- |
+| That of ab14c33d | 80 | 36, of which 9 failed for a partial value or a refusal. The rest had `while_filling`, which it does not know |
+| This one, before the five fixes above | 240, with 480 upgrades and 236,139 rows | 0 |
+
+The oracle failed once by its own fault. It had not allowed a null in a row that only the whole frames give.
 
 Each row of a frame looks its stage up in the gaps, which has not been timed. A frame of `ROWS` that an upgrade has added keeps one more count for each key.
 

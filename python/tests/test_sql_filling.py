@@ -144,6 +144,47 @@ def test_a_rule_that_has_left_out_the_waiting_rows_can_be_tuned_at_once(rehearsa
         }
 
 
+def test_rows_that_came_while_partial_values_would_do_have_filled_their_frame(rehearsal: Rehearsal) -> None:
+    rule = "INSERT INTO o SELECT id, lag(id) OVER (PARTITION BY card ORDER BY at) FROM t;"
+    got = written(rehearsal, ("", range(4)), (PARTIAL + rule, range(4, 8)), (rule, range(8, 9)))
+    assert got == {4: None, 5: 4, 6: 5, 7: 6, 8: 7}
+
+
+def test_a_frame_waits_for_the_windows_that_lack_its_new_aggregate(rehearsal: Rehearsal) -> None:
+    view = """CREATE VIEW w AS SELECT window_time, count(*) AS old {} FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(at),
+        INTERVAL '1' MINUTE)) GROUP BY window_time; CREATE TABLE p (n BIGINT); INSERT INTO p SELECT old FROM w;""".format
+    total = "sum(n) OVER (ORDER BY window_time RANGE INTERVAL '2' MINUTE PRECEDING)"
+    second = view(", count(id) AS n") + f"INSERT INTO o SELECT minute(window_time), {total} FROM w;"
+    assert written(rehearsal, (view(""), range(4)), (second, range(4, 24))) == {0: None, 1: None, 2: None, 3: 18}
+
+
+def test_a_column_of_two_new_fields_stays_allowed(rehearsal: Rehearsal) -> None:
+    job = (
+        "CREATE TABLE p (n BIGINT {}); INSERT INTO p SELECT count(*) {} FROM t GROUP BY date_trunc('hour', at);".format
+    )
+    added = job(", m BIGINT", ", coalesce(min(id), max(id))")
+    assert written(rehearsal, (job("", ""), range(2)), (added, range(2, 3)), (added + PARTIAL, range(3, 4))) == {}
+
+
+def test_a_sessions_new_aggregate_decides_nothing_unasked_however_long_ago_it_came(rehearsal: Rehearsal) -> None:
+    sessions = "TABLE(SESSION(TABLE t PARTITION BY card, DESCRIPTOR(at), INTERVAL '15' SECOND))"
+    job = f"INSERT INTO o SELECT 0, count(*) FROM {sessions} GROUP BY card, window_start HAVING {{}};".format
+    versions = [job("count(*) > 3"), job("count(*) > 3 OR sum(id) > 3"), job("sum(id) > 3")]
+    assert "stay open for any time" in written(
+        rehearsal, *zip(versions, [range(2), range(2, 12), range(0)], strict=True)
+    )
+
+
+def test_a_lag_that_was_shortened_still_counts_for_the_rows_from_before(rehearsal: Rehearsal) -> None:
+    rule = f"INSERT INTO o SELECT id, count(*) {RANGE} FROM t"
+    first, second, third = (
+        {"sql": it, "parallelism": 1} for it in [TABLES.replace("'5'", "'600'"), TABLES, TABLES + rule]
+    )
+    early, later = ({"send": [["t", "", json.dumps(row(it))] for it in ids]} for ids in [range(4), range(4, 8)])
+    reply = rehearsal.run([{"start": first}, early, {"restart": second}, {"restart": third}, later, "end"])
+    assert [json.loads(it)["n"] for it in reply["outputs"]["o"]] == [None, None, None, 4]
+
+
 def start(folder: Path, sql: str, *flags: str, parallelism: int = 1) -> Launcher:
     folder.mkdir(exist_ok=True)
     (folder / "job.sql").write_text(TABLES.replace("SECOND)", "SECOND) WITH (idle_after = '1s')") + sql)

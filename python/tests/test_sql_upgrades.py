@@ -183,3 +183,9 @@ def test_a_stage_that_is_discarded_under_its_former_name_goes_to_no_other(rehear
     refusal = change(rehearsal, first, TABLES + rule("a", "= 9"))
     [discard] = re.findall(r"DISCARD STATE 'o.by-card-.*?;", refusal)
     assert change(rehearsal, first, second + discard) == [(0, 1), (4, None), (6, None)]
+
+
+def test_windows_go_by_their_aggregates_when_a_rule_gets_the_others_name(rehearsal: Rehearsal) -> None:
+    hours = "FROM t GROUP BY date_trunc('hour', at);"
+    job = f"{TABLES} INSERT INTO o SELECT {{}}, count(*) {hours} INSERT INTO o SELECT {{}}, sum(id) {hours}".format
+    assert change(rehearsal, job(1, 2), job(2, 3)) == [(2, 8), (3, 28)]

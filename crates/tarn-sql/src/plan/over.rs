@@ -50,6 +50,7 @@ struct Stage {
     period: Option<Duration>,
     /// Of its input.
     lack: Lack,
+    takes_partial: bool,
 }
 
 /// One call with `OVER`.
@@ -159,7 +160,7 @@ impl Compiler {
             let lack = Lack::of(&stage).and(&lacks.rows).and(&lacks.of_slots(&read));
             lacks.slots.insert(result.clone(), lack.reaching(reach));
             effect.aggregates.push((result, read));
-            stages.push(Stage { name: stage, aggregate, frame, period, lack });
+            stages.push(Stage { name: stage, aggregate, frame, period, lack, takes_partial: self.takes_partial });
         }
         effect.lacks = Some(lacks);
         input.node = Node::new(vec![input.node.clone()], kept, effect, move |builder, mut inputs| {
@@ -291,7 +292,7 @@ impl Frame {
 
 impl Stage {
     fn build(&self, builder: &Builder, sorted: Stream<Row, Key>) -> Stream<Row, Key> {
-        let (own, name) = (Stage { lack: builder.heeded(&self.lack), ..self.clone() }, &self.name);
+        let (own, name) = (self.clone(), &self.name);
         let (aggregate, kind) = (self.aggregate.clone(), self.aggregate.result.kind);
         let Frame::Range(range) = self.frame else {
             let rows = sorted.process_with_timers(name, move |row, count, cx| [own.count(row, count, cx)], forget);
@@ -307,9 +308,10 @@ impl Stage {
         builder.late(name, late);
         totals.present_state(name, move |total| shown_object([aggregate.shown(total)]));
         totals.try_map(&builder.name(name, "result"), move |Rolling { record, aggregates }, cx| {
-            if own
-                .lack
-                .spoils(record.time_us.saturating_sub(range.as_micros() as u64).max(own.period_start_us(&record)))
+            if !own.takes_partial
+                && own
+                    .lack
+                    .spoils(record.time_us.saturating_sub(range.as_micros() as u64).max(own.period_start_us(&record)))
             {
                 cx.count(WITHHELD);
                 return Ok(record);
@@ -341,7 +343,9 @@ impl Stage {
         if let (None, Some(period)) = (&total, self.period) {
             cx.set_event_timer_at_us(row.time_us.saturating_add(period.as_micros() as u64));
         }
-        let (total, tag, is_full) = (total.get_or_insert_default(), self.aggregate.result.tag, self.is_full(&row, cx));
+        let (total, tag) = (total.get_or_insert_default(), self.aggregate.result.tag);
+        // It counts the rows in any case, since a later version may want whole frames.
+        let is_full = self.is_full(&row, cx) || self.takes_partial;
         if !is_full {
             cx.count(WITHHELD);
         }

@@ -50,7 +50,7 @@ pub struct Compiler {
     name: String,
     dead_letters: Option<String>,
     pub(super) late_rows: Option<String>,
-    takes_partial: bool,
+    pub(super) takes_partial: bool,
     discards: Vec<Discard>,
 }
 

@@ -40,6 +40,8 @@ pub struct Kept {
     pub holds_rows: bool,
     /// For a frame, a window or an interval join, how far apart the rows are that it puts together. Not all can say.
     pub reach: Option<Duration>,
+    /// Whether rows may wait in it for longer than that, as in a session.
+    pub is_endless: bool,
     /// For a source, how far its watermark is behind its rows.
     pub lag: Option<Duration>,
     /// The stages before it that hold rows.
@@ -138,7 +140,8 @@ impl Node {
             stage.after = after.clone();
             after.extend(stage.holds_rows.then(|| stage.stage.clone()));
         }
-        let lacks = effect.lacks.take().unwrap_or_else(|| Lacks::after(inputs.iter().map(|it| &it.lacks), &effect));
+        let mut lacks = effect.lacks.take().unwrap_or_else(|| Lacks::after(inputs.iter().map(|it| &it.lacks), &effect));
+        kept.iter().for_each(|it| lacks.wait_in(&it.stage, it.names.keys()));
         Rc::new(Node { inputs, kept, effect: Arc::new(effect), lacks, build: Box::new(build), built: OnceCell::new() })
     }
 

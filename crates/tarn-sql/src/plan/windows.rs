@@ -193,7 +193,8 @@ impl Compiler {
             // A session can be of any length, and what follows cannot wait for that.
             Shape::Sessions { gap, .. } => (2 * gap, gap.as_micros() as u64 - 1),
         };
-        let mut kept = Kept { reach: Some(reach), ..Kept::new(&stage, words, rows) };
+        let is_endless = matches!(windowing.shape, Shape::Sessions { .. });
+        let mut kept = Kept { reach: Some(reach), is_endless, ..Kept::new(&stage, words, rows) };
 
         // A late row is of little use without all its columns.
         let keeping = if self.late_rows.is_some() { Keeping::All } else { Keeping::NoMore };

@@ -16,9 +16,12 @@ pub const ROWS: &str = "";
 /// Counts, in the status, what has been withheld.
 pub const WITHHELD: &str = "not full";
 
-/// The stages that something depends on, each with how long after its last missed row that may be incomplete.
+/// The gaps that something depends on, each with how long after its end that may be incomplete.
 #[derive(Clone, Default)]
-pub struct Lack(BTreeMap<Arc<str>, u64>);
+pub struct Lack(BTreeMap<Gap, u64>);
+
+/// A stage, and what it may lack.
+type Gap = (Arc<str>, Arc<str>);
 
 /// What the rows of one stream depend on.
 #[derive(Clone, Default)]
@@ -31,12 +34,16 @@ pub struct Lacks {
 
 impl Lack {
     pub fn of(stage: &str) -> Lack {
-        Lack([(stage.into(), 0)].into())
+        Lack::of_field(stage, ROWS)
+    }
+
+    fn of_field(stage: &str, id: &str) -> Lack {
+        Lack([((stage.into(), id.into()), 0)].into())
     }
 
     pub fn and(mut self, other: &Lack) -> Lack {
-        for (stage, after_us) in &other.0 {
-            let own_us = self.0.entry(stage.clone()).or_default();
+        for (gap, after_us) in &other.0 {
+            let own_us = self.0.entry(gap.clone()).or_default();
             *own_us = (*after_us).max(*own_us);
         }
         self
@@ -44,13 +51,16 @@ impl Lack {
 
     /// That of the results of a stage which has this in its input.
     pub fn reaching(&self, reach: Duration) -> Lack {
-        Lack(self.0.iter().map(|(stage, us)| (stage.clone(), us.saturating_add(reach.as_micros() as u64))).collect())
+        Lack(self.0.iter().map(|(gap, us)| (gap.clone(), us.saturating_add(reach.as_micros() as u64))).collect())
     }
 
     /// In a step: the latest event time that is affected, if any is.
     #[inline]
     pub fn end_us(&self) -> Option<u64> {
-        self.0.iter().filter_map(|(stage, after_us)| Some(gap_end_us(stage, ROWS)?.saturating_add(*after_us))).max()
+        self.0
+            .iter()
+            .filter_map(|((stage, what), after_us)| Some(gap_end_us(stage, what)?.saturating_add(*after_us)))
+            .max()
     }
 
     /// In a step: whether what needs all rows from `start_us` on may be incomplete.
@@ -75,6 +85,13 @@ impl Lacks {
         let columns = Vec::from_iter(effect.columns.iter().map(|(id, expr)| (id.clone(), own.of_expr(expr))));
         own.slots.extend(columns);
         own
+    }
+
+    /// Says that the rows have waited in `stage`, where a field with one of these ids may be new.
+    pub fn wait_in<'a>(&mut self, stage: &str, ids: impl Iterator<Item = &'a String>) {
+        for id in ids {
+            self.slots.insert((**id).into(), self.of_slots([id]).and(&Lack::of_field(stage, id)));
+        }
     }
 
     pub fn of_slots(&self, ids: impl IntoIterator<Item: AsRef<str>>) -> Lack {

@@ -15,29 +15,33 @@ impl Upgrade<'_> {
             let Some(source) = self.kept(route.stages()[0]).filter(|it| !self.is_discarded(&it.stage)) else {
                 continue;
             };
-            let former_us = self.notes.as_ref().and_then(|it| it.lags_us.get(&source.stage)).copied();
-            let lag_us = former_us.unwrap_or(source.lag.unwrap_or_default().as_micros() as u64);
+            let own_lag_us = source.lag.unwrap_or_default().as_micros() as u64;
+            let lag_us = self.notes.as_ref().and_then(|it| it.lags_us.get(&source.stage)).map_or(own_lag_us, |it| *it);
+            let mut open = |stage, what, after_us: u64| {
+                let longest_us = all.entry((stage, what, &source.stage, lag_us)).or_default();
+                *longest_us = after_us.max(*longest_us);
+            };
+            if own_lag_us < lag_us {
+                open(&source.stage, ROWS, 0);
+            }
             // By then, the rows that wait now have left all the stages so far.
-            let mut left_us = lag_us;
+            let mut left_us = 0u64;
             for own in route.reached().filter_map(|stage| self.kept(stage)) {
-                let mut open = |what, after_us: u64| {
-                    let longest_us = all.entry((&own.stage, what, &source.stage)).or_default();
-                    *longest_us = after_us.max(*longest_us);
-                };
                 if own.reach.is_some() && !self.is_inherited(&own.stage) {
-                    open(ROWS, lag_us);
+                    open(&own.stage, ROWS, 0);
                 }
                 if own.holds_rows && self.keeps_rows(&own.stage) {
                     left_us = left_us.saturating_add(own.reach.unwrap_or_default().as_micros() as u64);
                     let fields = self.lacking_fields(own).into_iter().filter(|id| !(own.has_table && is_of_right(id)));
-                    fields.for_each(|id| open(id, left_us));
+                    fields.for_each(|id| open(&own.stage, id, left_us));
                 }
             }
         }
-        let opening = |((stage, what, source), after_us): ((&String, &str, &String), _)| Opening {
+        let opening = |((stage, what, source, lag_us), after_us): ((&String, &str, &String, _), _)| Opening {
             stage: stage.clone(),
             what: what.to_owned(),
             source: source.clone(),
+            lag_us,
             after_us,
         };
         all.into_iter().map(opening).collect()
@@ -50,13 +54,17 @@ impl Upgrade<'_> {
         routes.iter().enumerate().find_map(|(index, route)| {
             route.stages().into_iter().skip(1).find_map(|stage| {
                 let (own, gaps) = self.kept(stage).zip(past.gaps.0.get(stage))?;
-                let passed_us = self.watermark_us(stage, past);
+                let is_endless = own.after.iter().chain([&own.stage]).any(|it| self.kept(it).is_some_and(|it| it.is_endless));
+                let (passed_us, remedy) = match is_endless {
+                    true => (0, "A session can stay open for any time, so"),
+                    false => (self.watermark_us(stage, past), "Let them leave and run `tarn checkpoint`, or"),
+                };
                 let open = gaps.iter().filter(|(id, end_us)| own.names.contains_key(*id) && **end_us > passed_us);
                 let fields = Vec::from_iter(open.map(|(id, _)| &**id));
                 let harm = route.find_harm(stage, &fields, Since::Earlier, &matching.formers(index, stage))?;
                 Some(format!(
                     "as of the last checkpoint, rows from before an earlier upgrade may still wait in {stage}. They lack {}, which \
-                     would be null in them and so decide {harm} of {output}. Let them leave and run `tarn checkpoint`, or use \
+                     would be null in them and so decide {harm} of {output}. {remedy} use \
                      coalesce(new, old) until then, or accept that with {}",
                     Vec::from_iter(fields.iter().map(|id| &*own.names[*id])).join(", "),
                     self.discarding(output)
@@ -65,11 +73,14 @@ impl Upgrade<'_> {
         })
     }
 
-    /// That of the sources before `stage`.
+    /// The least that `stage` can have, by those of the sources before it.
     fn watermark_us(&self, stage: &str, past: &Past) -> u64 {
         let routes = self.own.outputs.values().flatten().map(Route::stages).filter(|it| it.contains(&stage));
-        let extents = Vec::from_iter(routes.filter_map(|it| past.extents.get(it[0])));
-        let lowest_us = extents.iter().filter_map(|it| it.lowest_us).min();
-        lowest_us.or(extents.iter().map(|it| it.highest_us).max()).unwrap_or(0)
+        let sources = Vec::from_iter(routes.filter_map(|it| self.kept(it[0]).zip(past.extents.get(it[0]))));
+        let lowest_us = sources.iter().filter_map(|(_, it)| it.lowest_us).min();
+        let active_us = lowest_us.or(sources.iter().map(|(_, it)| it.highest_us).max()).unwrap_or(0);
+        // One that is idle follows the others at its own lag.
+        let idle_lags = sources.iter().filter(|(_, it)| it.lowest_us.is_none()).filter_map(|(source, _)| source.lag);
+        active_us.saturating_sub(idle_lags.max().unwrap_or_default().as_micros() as u64)
     }
 }

@@ -30,6 +30,9 @@ pub struct Rule {
     conditions: BTreeSet<Clause>,
     /// Those that are not always null, each with its meaning if it is a constant.
     columns: BTreeMap<String, String>,
+    /// Of each column, with its name.
+    #[serde(default)]
+    meanings: Vec<String>,
     /// What a waiting row that lacks a field already comes to; see [`outcome`].
     #[serde(default)]
     outcomes: BTreeSet<String>,
@@ -72,7 +75,8 @@ impl Route {
         let conditions = path.hops.iter().flat_map(|hop| &hop.effect.conditions).map(|it| it.clause()).collect();
         let slots = columns.iter().map(|(name, (slot, _))| (name.clone(), slot.id.clone())).collect();
         let meaning = Meaning::of("", columns.iter().map(|(_, (_, value))| value.meaning));
-        let rule = Rule { conditions, columns: written.collect(), outcomes: BTreeSet::new() };
+        let meanings = columns.iter().map(|(name, (_, value))| Meaning::of(name, [value.meaning]).short()).collect();
+        let rule = Rule { conditions, columns: written.collect(), meanings, outcomes: BTreeSet::new() };
         let mut route = Route { path, slots, marks, meaning, rule };
         let stages = route.stages();
         let holders = kept.iter().filter(|it| it.holds_rows && stages.contains(&&*it.stage));
@@ -150,8 +154,9 @@ impl Route {
         let is_old = |name: &String| {
             formers.iter().any(|it| it.rule.map_or(since == Since::Replacing, |it| it.columns.contains_key(name)))
         };
-        let mut columns =
-            self.slots.iter().filter(|(name, _)| !fields.iter().any(|field| is_allowed(field, Some(name))));
+        let is_changed = |own: &String| allowed().filter_map(|it| it.rule).all(|rule| !rule.meanings.contains(own));
+        let changed = self.slots.iter().zip(&self.rule.meanings).filter(|(_, own)| is_changed(own)).map(|it| it.0);
+        let mut columns = changed.filter(|(name, _)| !fields.iter().any(|field| is_allowed(field, Some(name))));
         let (name, _) = columns.find(|(name, id)| harmed.of_slot(id) > Harm::None && is_old(name))?;
         Some(format!("column {name}"))
     }

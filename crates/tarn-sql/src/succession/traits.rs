@@ -15,15 +15,15 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Kind {
     /// All the others together, so that it shows a rule which has not been edited.
     Whole,
-    /// Such as the rule's name.
-    Constant,
     /// What the stage and those after it keep.
     State,
+    /// Such as the rule's name.
+    Constant,
     Condition,
     Column,
 }
 
-pub const KINDS: [Kind; 5] = [Kind::Whole, Kind::Constant, Kind::State, Kind::Condition, Kind::Column];
+pub const KINDS: [Kind; 5] = [Kind::Whole, Kind::State, Kind::Constant, Kind::Condition, Kind::Column];
 
 /// Short hashes of what the rules that read one stage do from there on.
 pub type Traits = BTreeMap<Kind, BTreeSet<String>>;

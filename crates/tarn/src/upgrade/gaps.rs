@@ -36,7 +36,9 @@ pub struct Opening {
     pub what: String,
     /// One that goes on from where it was.
     pub source: String,
-    /// How long after that source's highest watermark the gap ends.
+    /// How far that source's watermarks have been behind its records.
+    pub lag_us: u64,
+    /// How long after its latest record the gap ends.
     pub after_us: u64,
 }
 
@@ -139,9 +141,12 @@ impl Succession {
 
     /// All that the job has once it has gone on from `former`.
     pub fn gaps_after(&self, former: &Plan, Past { mut gaps, extents }: Past) -> Gaps {
-        for Opening { stage, what, source, after_us } in self.openings(former) {
+        for Opening { stage, what, source, lag_us, after_us } in self.openings(former) {
             if let Some(extent) = extents.get(&source).filter(|it| it.highest_us > 0) {
-                gaps.raise(&stage, what, extent.highest_us.saturating_add(after_us));
+                // A source has a gap of its own if its lag was shortened, since its watermark may still be from before that.
+                let noted_us = gaps.0.get(&source).and_then(|all| all.values().copied().max()).unwrap_or(0);
+                let latest_us = extent.highest_us.saturating_add(lag_us).max(noted_us);
+                gaps.raise(&stage, what, latest_us.saturating_add(after_us));
             }
         }
         gaps
