@@ -6,17 +6,17 @@
 
 **Cause.** `find` in `crates/tarn-sql/src/succession/names.rs` pairs stages by their definitions, and of several that are alike prefers the namesake. A window's definition leaves out its aggregates, and no definition says which rule reads it. So each rule gets the other's windows, in which its aggregate is null. `Matching::formers` then takes it for a new rule, since its constant differs from that of the former route through that stage.
 
-**Fix.** A plan now notes the *traits* of each stage: hashes of the state, the constants, the conditions and the columns of the rules that read it (`succession/traits.rs`). Stages that are alike are paired first where all traits are the same, and then by a trait that only one old and one new stage have, in that order of kinds. If one of each is left, they are a pair. If more are, and they differ, the upgrade is refused.
+**Fix.** A plan now notes the *traits* of each stage: hashes of the state, the constants, the conditions and the columns of the rules that read it (`succession/traits.rs`). Stages that are alike are paired first where all traits are the same, and then by a trait that only one old and one new stage have. If such traits disagree, the pair with more kinds of them wins, and a tie decides nothing. If one of each is left, they are a pair. If more are, and they differ, the upgrade is refused.
 A restart after a crash cannot rename stages, so it refuses rules that have changed places.
 
 | option | why not |
 | --- | --- |
 | Prefer the stage with most named aggregates, and then the namesake | It was the first fix. Frames, joins and aggregates with no name still went by position |
 | One stage for all rules that compute the same | Released jobs have several, of different ages, which would have to be merged |
-| Pair by the most traits in common | A score always has a winner, so it would guess |
+| Pair by the most traits in common | Traits that several stages have would decide, so it would guess |
 | **Pair by traits that are unique, and else refuse** | Chosen |
 
-**Wrong guess.** The output's columns seemed enough. But the branches of a union share those, and a rule's constant has another meaning once it has been cast to its column's type. And constants first ranked above state, so a rule that was given the other's label got its windows (edits-803).
+**Wrong guess.** The output's columns seemed enough. But the branches of a union share those, and a rule's constant has another meaning once it has been cast to its column's type. And the kinds first had an order, with constants on top, so a rule that was given the other's label got its state (edits-803).
 
 **Cost.** An upgrade that changes the thresholds of two such rules at once is refused, unless something else tells them apart. Plans are larger by some hashes for each stage.
 

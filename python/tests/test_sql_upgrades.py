@@ -189,3 +189,9 @@ def test_windows_go_by_their_aggregates_when_a_rule_gets_the_others_name(rehears
     hours = "FROM t GROUP BY date_trunc('hour', at);"
     job = f"{TABLES} INSERT INTO o SELECT {{}}, count(*) {hours} INSERT INTO o SELECT {{}}, sum(id) {hours}".format
     assert change(rehearsal, job(1, 2), job(2, 3)) == [(2, 8), (3, 28)]
+
+
+def test_rules_whose_names_and_conditions_disagree_are_refused(rehearsal: Rehearsal) -> None:
+    rule = f"INSERT INTO o SELECT {{}}, count(*) {FRAME.format(1)} AS n FROM t QUALIFY n > {{}};".format
+    first, second = (TABLES + rule(it, 0) + rule(it + 1, 9) for it in [1, 2])
+    assert "nothing shows which has had which state" in change(rehearsal, first, second)

@@ -3,7 +3,7 @@
 //! Where two rules would give their stages one name, the first in the file has it, and the other's gets a hash. So a rule that is
 //! added, dropped or moved can change the names of the others' stages, which must then keep their own state and no other's.
 
-use super::traits::{KINDS, Kind, Traits};
+use super::traits::{Kind, Traits};
 use super::{AFTER, AGGREGATE, DEFINITION, INSERT_INTO, Notes, Version, routes_in};
 use crate::plan::stream::{Kept, Term};
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,7 +91,7 @@ impl<'a> Pairing<'a> {
         let is_whole = |one: &Traits, other: &Traits| one.get(&Kind::Whole) == other.get(&Kind::Whole);
         self.pair_by_name(&mut old, &mut new, is_whole);
         // Each pair that is found may leave a trait to only one of the rest.
-        while let Some((one, other)) = KINDS.into_iter().find_map(|kind| find_pair(kind, &old, &new)) {
+        while let Some((one, other)) = find_pair(&old, &new) {
             self.add(old.remove(one).0, new.remove(other).0);
         }
         let differ = |all: &Alike<'_>| all.iter().any(|it| !is_whole(&it.1, &all[0].1));
@@ -131,19 +131,24 @@ impl<'a> Pairing<'a> {
     }
 }
 
-/// The places of a former and a present stage that alone have some trait of this kind, and share no such trait with another.
-fn find_pair(kind: Kind, old: &Alike<'_>, new: &Alike<'_>) -> Option<(usize, usize)> {
-    let mut bearers = BTreeMap::<&String, [Vec<usize>; 2]>::new();
+/// The places of a former and a present stage that alone have some traits, of more kinds than either has with any other.
+fn find_pair(old: &Alike<'_>, new: &Alike<'_>) -> Option<(usize, usize)> {
+    let mut bearers = BTreeMap::<(Kind, &String), [Vec<usize>; 2]>::new();
     for (side, all) in [old, new].into_iter().enumerate() {
         for (index, (_, traits)) in all.iter().enumerate() {
-            traits.get(&kind).into_iter().flatten().for_each(|it| bearers.entry(it).or_default()[side].push(index));
+            let each = traits.iter().flat_map(|(kind, hashes)| hashes.iter().map(|it| (*kind, it)));
+            each.for_each(|it| bearers.entry(it).or_default()[side].push(index));
         }
     }
-    let links = BTreeSet::from_iter(bearers.values().filter_map(|[old, new]| match (&old[..], &new[..]) {
-        ([one], [other]) => Some((*one, *other)),
-        _ => None,
-    }));
-    links.iter().copied().find(|link| links.iter().all(|it| it == link || it.0 != link.0 && it.1 != link.1))
+    let mut links = BTreeMap::<(usize, usize), BTreeSet<Kind>>::new();
+    for ((kind, _), [old, new]) in bearers {
+        if let ([one], [other]) = (&old[..], &new[..]) {
+            links.entry((*one, *other)).or_default().insert(kind);
+        }
+    }
+    let rivals = |own: (usize, usize)| links.iter().filter(move |(it, _)| (it.0 == own.0) != (it.1 == own.1));
+    let mut all = links.iter();
+    all.find(|(link, kinds)| rivals(**link).all(|(_, theirs)| theirs.len() < kinds.len())).map(|(link, _)| *link)
 }
 
 pub fn apply(renames: &Renames, former: &mut Plan) {

@@ -9,7 +9,7 @@ use crate::plan::stream::Kept;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The kinds of evidence, with the surest first.
+/// The kinds of evidence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
@@ -22,8 +22,6 @@ pub enum Kind {
     Condition,
     Column,
 }
-
-pub const KINDS: [Kind; 5] = [Kind::Whole, Kind::State, Kind::Constant, Kind::Condition, Kind::Column];
 
 /// Short hashes of what the rules that read one stage do from there on.
 pub type Traits = BTreeMap<Kind, BTreeSet<String>>;
