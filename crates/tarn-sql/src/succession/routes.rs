@@ -19,7 +19,7 @@ pub struct Route {
     slots: Vec<(String, Arc<str>)>,
     /// Those of the query's columns, before they get the output's types.
     pub marks: Vec<Mark>,
-    /// Of all the output's columns together.
+    /// Of all the output's columns together, but for the constants, which would otherwise count twice.
     pub meaning: Meaning,
     pub rule: Rule,
 }
@@ -74,7 +74,8 @@ impl Route {
         });
         let conditions = path.hops.iter().flat_map(|hop| &hop.effect.conditions).map(|it| it.clause()).collect();
         let slots = columns.iter().map(|(name, (slot, _))| (name.clone(), slot.id.clone())).collect();
-        let meaning = Meaning::of("", columns.iter().map(|(_, (_, value))| value.meaning));
+        let varying = columns.iter().filter(|(_, (_, value))| value.expr.as_literal().is_none());
+        let meaning = Meaning::of("", varying.map(|(name, (_, value))| Meaning::of(name, [value.meaning])));
         let meanings = columns.iter().map(|(name, (_, value))| Meaning::of(name, [value.meaning]).short()).collect();
         let rule = Rule { conditions, columns: written.collect(), meanings, outcomes: BTreeSet::new() };
         let mut route = Route { path, slots, marks, meaning, rule };
