@@ -1,4 +1,4 @@
-"""Bugs of upgrades, casts and stored values. Those that are marked are open; see docs/known-issues.md."""
+"""Bugs of upgrades, casts and stored values."""
 
 import dataclasses
 import json
@@ -7,7 +7,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from known_issues import expect, known_issue, launch, stop
+from known_issues import launch, stop
 from support import PATIENCE_S, PROGRAMS, Launcher, wait_for
 from tarn import _fitting
 
