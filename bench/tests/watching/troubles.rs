@@ -127,7 +127,7 @@ fn a_state_is_shown_as_the_job_has_it() -> Result<()> {
     // As Python's dictionary with the keys -7 and "-7" is written.
     let state = r#"{"value":{"10":1,"2":[2,"\":"],"-7":3,"-7":4}}"#;
     let answer =
-        json!(format!(r#"{{"stage":"add","key":"a  b","state":{state},"cut":1,"worker":"w","role":"standby"}}"#));
+        json!(format!(r#"{{"stage":"add","key":"a  b","state":{state},"cut":"1","worker":"w","role":"standby"}}"#));
     browser.evaluate(&format!(
         "void (window.fetch = ((real) => (url, how) => String(url).endsWith('state') ? new Response({answer}) : real(url, how))(fetch))"
     ))?;
