@@ -1,4 +1,4 @@
-"""Bugs of upgrades, casts and stored values. Those that are marked are open; see docs/known-issues.md."""
+"""Bugs of upgrades, casts and stored values."""
 
 import dataclasses
 import json

@@ -9,21 +9,19 @@ use crate::plan::stream::Kept;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The kinds of evidence, with the surest first.
+/// The kinds of evidence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// All the others together, so that it shows a rule which has not been edited.
     Whole,
-    /// Such as the rule's name.
-    Constant,
     /// What the stage and those after it keep.
     State,
+    /// Such as the rule's name.
+    Constant,
     Condition,
     Column,
 }
-
-pub const KINDS: [Kind; 5] = [Kind::Whole, Kind::Constant, Kind::State, Kind::Condition, Kind::Column];
 
 /// Short hashes of what the rules that read one stage do from there on.
 pub type Traits = BTreeMap<Kind, BTreeSet<String>>;

@@ -419,9 +419,9 @@ impl Restoring for Task {
             _ => blame(self.first_stage(), || read_meta(meta))?,
         };
         self.key_types.replace(key_types);
+        self.gaps = blame(self.first_stage(), || Gaps::of(parts.remove(gaps::META_PART).as_ref()))?.into();
         self.earlier_read_us.set(read_us);
         self.is_midway = parts.values().any(|part| crate::operators::midway::is_marked(part));
-        self.gaps = blame(self.first_stage(), || Gaps::of(parts.remove(gaps::META_PART).as_ref()))?.into();
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
             blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }
