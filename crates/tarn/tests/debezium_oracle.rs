@@ -365,10 +365,11 @@ fn is_justified(error: &str, topic: &Topic, mix: Mix, progress: &Progress) -> Op
     })
 }
 
-/// Gives whether the job has stopped, or else what is wrong.
-fn check(seed: u64) -> Result<bool, String> {
+/// Gives whether the job has stopped, or else what is wrong. A job that is asked about its topic's tables answers.
+fn check(seed: u64, has_been_asked: bool) -> Result<bool, String> {
     let random = &mut Rng::with_seed(seed);
-    let mix = Mix::draw(random);
+    let mut mix = Mix::draw(random);
+    mix.says_tables |= has_been_asked;
     let database = Database::run(mix, random);
     let (topic, mut progress) = (connect(&database, random), Progress::default());
     let mut follow = || {
@@ -391,7 +392,9 @@ fn check(seed: u64) -> Result<bool, String> {
     };
     let changes = match follow().map_err(|error| error.to_string()) {
         Ok(changes) => changes,
-        Err(error) if is_justified(&error, &topic, mix, &progress) == Some(true) => return Ok(true),
+        Err(error) if is_justified(&error, &topic, mix, &progress) == Some(true) => {
+            return if error.contains("one_table()") { check(seed, true) } else { Ok(true) };
+        }
         Err(error) => return Err(format!("{mix:?}: {error}")),
     };
     for key in 0..KEYS {
@@ -416,8 +419,9 @@ fn a_table_ends_equal_to_its_database_or_the_job_stops_and_says_why() {
     let count = std::env::var("TARN_HISTORIES").map_or(200, |count| count.parse().unwrap());
     let threads = std::thread::available_parallelism().unwrap().get();
     let outcomes = std::thread::scope(|scope| {
-        let share =
-            |first| move || Vec::from_iter((first as u64..count).step_by(threads).map(|seed| (seed, check(seed))));
+        let share = |first| {
+            move || Vec::from_iter((first as u64..count).step_by(threads).map(|seed| (seed, check(seed, false))))
+        };
         let running = Vec::from_iter((0..threads).map(|first| scope.spawn(share(first))));
         Vec::from_iter(running.into_iter().flat_map(|it| it.join().unwrap()))
     });
@@ -425,6 +429,6 @@ fn a_table_ends_equal_to_its_database_or_the_job_stops_and_says_why() {
         Vec::from_iter(outcomes.iter().filter_map(|(seed, it)| Some(format!("seed {seed}: {}", it.as_ref().err()?))));
     let stops = outcomes.iter().filter(|(_, it)| *it == Ok(true)).count();
     println!("of {count} histories, {} went wrong and {stops} stopped the job", wrong.len());
-    assert!(wrong.is_empty(), "{}", wrong[..wrong.len().min(10)].join("\n\n"));
+    assert!(wrong.is_empty(), "{}", wrong[..wrong.len().min(5)].join("\n\n"));
     assert!(stops * 10 < count as usize, "too few histories have come to their end");
 }
