@@ -893,10 +893,33 @@ The test now consents while the old worker is paused, and kills it afterwards. T
 
 The test of a source that takes its keys from a sibling sent its messages without keys, so they could all miss the task that it damages. They now have keys. The expected failure of [tools-607](bugs/tools-607-no-broadcast-state-after-recover.md) is gone, since its symptom depended on where the tasks were.
 
-## A writer that moves twice
+## A batch that was never sent
 
+`with_short_expiries_a_zombie_is_kept_out_by_its_lease_and_its_batches_by_their_timestamps` holds a batch in a frozen broker's socket, and wants it refused for its timestamp. It already set that up again if the writer's own lease ran out while the broker was frozen.
+It now does so too if the writer says that only after the thaw. It still demands a refusal for the timestamp within the same minute, and that no attempt's batch is in the topic. [Its page](bugs/ci-801-three-tests-failed-by-chance.md) has the runs.
 `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` met [an open bug](bugs/clients-403-a-takeover-forgot-the-read-mark.md) when a handover came just before its kill. That one symptom is now an expected failure, if a handover came in the 1.5 s before the kill. Its timing and its other assertions are the same.
 So it is less strict in that case. A second reader objected to a first form, which excused any handover of that turn, and would rather have the bug mended or shown by a test of its own. The exception should go when the bug does.
+
+## Reserves, recoveries and imports
+
+| test | change | why |
+| --- | --- | --- |
+| `a_checkpoint_whose_part_died_with_its_worker_is_given_up_for_another` | It is now `…_with_every_copy_of_its_cut_…`, and first replaces the standby | One death [no longer voids a checkpoint](reserves.md). It asks the same of the case that still does |
+| `a_primary_that_was_paused_and_replaced_finishes_its_part_under_another_leader` | The heir's calls to the store are held until the former primary has uploaded | The heir would otherwise complete the checkpoint first. It asserts the same |
+| The worker's seeded test | Standbys keep reserves, an heir uploads its reserve while the former primary may go on, and eight in a hundred events that only opened the gates may now be a death during a checkpoint | Stricter. Each seed has another story than before |
+| The model of `tarn-state` | Half of its marks have a reserve, which is opened if that state comes to lead | Stricter |
+| The expected failures of wide-501, tools-603, 605, 608, 609 and 611, and state-502, 701 and 702 | They must pass, and have lost the other outcomes that they allowed. Those of `tarn recover` and imports have moved to `test_recoveries.py` and `test_going_back_on_kafka.py` | Stricter |
+| The expected failure of tools-604 | It no longer passes for a stall that is only named, and asks that it is named | Stricter |
+
+## SQL rules that fill
+
+| test | change | why |
+| --- | --- | --- |
+| The oracle of upgrades | Three jobs in ten take partial values, and are checked as before. In the rest a new frame must be exact or null, and a new window exact. It draws a longer frame, and rules whose stages are alike | Partial values are no longer the default |
+| `test_a_row_that_has_waited_meets_the_new_condition_too`, `test_new_columns_and_rules_keep_all_other_state` and `test_a_changed_column_is_refused_until_…` | Their jobs take partial values. The last also asks for nulls without that | They read the values of a frame that has started empty |
+| `test_integers_stay_exact_…` | The sum and the least with a `Decimal` among the values are exact | They were floats, which is user-519 |
+| The expected failure of the column that is used too soon | It is in `test_sql_filling.py`, with a join of a minute | It now also shows that the upgrade passes once the rows have left |
+| The expected failures of console-501 to 504 | They are one test in `test_sql_state.py`, which asks for the exact text | Stricter |
 
 ## Truncations, rejects and listed columns
 

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub const BROADCAST: &str = "broadcast state";
 /// Those for a stage that joins a table as it was. Unlike other tables, its topic cannot give all that back.
 pub const VERSIONS: &str = "the versions of a table, and records to join with them";
+/// Those for a `reorder`.
+pub const WAITING_THEIR_TURN: &str = "records that wait their turn";
 /// How the plan's words for a part of a default begin.
 pub const DEFAULT_OF: &str = "the default of ";
 /// As a length of history in the plan that an import makes up: the files are to have all of it.
@@ -32,6 +34,12 @@ pub struct Terms {
     /// For each lookup, in words: the stages with state, the lookups and the outputs that its records go on to.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub after_lookups: BTreeMap<String, BTreeSet<String>>,
+    /// For each stage in which records wait, the side of each output, lookup and stage with state that has only one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub sides: BTreeMap<String, BTreeMap<String, Side>>,
+    /// In an import: the sources that had given its state records, and now start at another place.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub moved_sources: BTreeSet<String>,
     /// What a compiler has noted for its own check of the next version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub notes: Option<serde_json::Value>,
@@ -40,6 +48,15 @@ pub struct Terms {
     /// The names of its models. Its log says which version of each a step used.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub models: Vec<String>,
+}
+
+/// How something gets the records that also go to a stage in which they wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// Before they have waited.
+    Beside,
+    /// Once they have.
+    After,
 }
 
 impl Terms {

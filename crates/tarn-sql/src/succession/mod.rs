@@ -4,23 +4,30 @@
 //! stage, the meaning of what it keeps and the fields of its rows, and the next version is held against that.
 
 pub mod effects;
+pub mod filling;
+mod gaps;
 mod names;
 pub mod routes;
+pub mod traits;
 
 use crate::plan::stream::{Kept, Term};
 use crate::rows::Side;
 use crate::syntax::UNNAMED;
-use routes::{Matching, Outline, Route, Rule};
+use names::Pairing;
+use routes::{Matching, Outline, Route, Rule, Since};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tarn::Job;
-use tarn::interpreter::{Compiler, Hints, Plan, Renames};
+use tarn::interpreter::{Compiler, Hints, Opening, Past, Plan, Renames};
+use traits::Traits;
 
 const DEFINITION: &str = "definition";
 /// Begins the name of the hint for each field of a stage's rows.
 const TYPE_OF: &str = "type of ";
 /// Begins the name of a hint that says which stage comes before its own.
 const AFTER: &str = "after ";
+/// Begins the name of the hint for each aggregate of a window that its author has named.
+const AGGREGATE: &str = "aggregate ";
 const HOLDS_ROWS: &str = "holds rows";
 /// Begins the name under which an output's routes are noted, and may be discarded.
 pub const INSERT_INTO: &str = "INSERT INTO ";
@@ -35,6 +42,7 @@ struct Version {
     kept: Vec<Kept>,
     outputs: BTreeMap<String, Vec<Route>>,
     discards: Vec<Discard>,
+    traits: BTreeMap<String, Traits>,
 }
 
 /// What a plan has beside its hints. A replay compares those, and may differ in these.
@@ -44,6 +52,11 @@ struct Notes {
     rules: BTreeMap<String, Vec<Rule>>,
     /// See [`Kept::meanings`].
     meanings: BTreeMap<String, BTreeMap<String, String>>,
+    #[serde(default)]
+    traits: BTreeMap<String, Traits>,
+    /// See [`Kept::lag`].
+    #[serde(default)]
+    lags_us: BTreeMap<String, u64>,
 }
 
 /// One version, and the plan of the one that it is to go on from.
@@ -59,14 +72,14 @@ pub fn declare(job: &Job, kept: &[Kept], outputs: BTreeMap<String, Vec<Route>>, 
     let of_stages = kept.iter().map(|it| (it.stage.clone(), hints_of(it).collect()));
     let of_outputs = outputs.iter().map(|(name, it)| (name.clone(), hint_of(it.iter().map(Route::stages))));
     job.note_hints(Hints::from_iter(of_stages.chain(of_outputs)));
-    job.compiled_by(Version { kept: kept.to_vec(), outputs, discards });
+    job.compiled_by(Version { kept: kept.to_vec(), traits: traits::find(kept, &outputs), outputs, discards });
 }
 
 fn name_of(term: &Term) -> String {
     match term {
         Term::Definition => DEFINITION.to_owned(),
         Term::TypeOf(column) => format!("{TYPE_OF}{column}"),
-        Term::Aggregate(name) => format!("aggregate {name}"),
+        Term::Aggregate(name) => format!("{AGGREGATE}{name}"),
     }
 }
 
@@ -99,17 +112,24 @@ impl Notes {
     }
 }
 
+impl Version {
+    fn kept(&self, stage: &str) -> Option<&Kept> {
+        self.kept.iter().find(|it| it.stage == stage)
+    }
+}
+
 impl Compiler for Version {
     fn notes(&self) -> serde_json::Value {
         let rules =
             self.outputs.iter().map(|(name, all)| (name.clone(), all.iter().map(|it| it.rule.clone()).collect()));
         let meanings =
             self.kept.iter().filter(|it| !it.meanings.is_empty()).map(|it| (it.stage.clone(), it.meanings.clone()));
-        Notes { rules: rules.collect(), meanings: meanings.collect() }.to_value()
+        let lags_us = self.kept.iter().filter_map(|it| Some((it.stage.clone(), it.lag?.as_micros() as u64))).collect();
+        Notes { rules: rules.collect(), meanings: meanings.collect(), traits: self.traits.clone(), lags_us }.to_value()
     }
 
     fn rename(&self, former: &mut Plan) -> Renames {
-        let renames = names::find(&self.kept, former);
+        let renames = Pairing::new(self, former).renames(self, former);
         if !renames.is_empty() {
             names::apply(&renames, former);
         }
@@ -123,11 +143,25 @@ impl Compiler for Version {
     fn can_use_records(&self, stage: &str, former: &Plan) -> bool {
         Upgrade { own: self, former, notes: None }.can_use_rows(stage)
     }
+
+    fn is_source(&self, stage: &str) -> bool {
+        self.kept(stage).is_some_and(|it| it.lag.is_some())
+    }
+
+    fn openings(&self, former: &Plan) -> Vec<Opening> {
+        Upgrade { own: self, former, notes: Notes::of(former) }.openings()
+    }
+
+    fn vet_past(&self, former: &Plan, past: &Past) -> Result<(), String> {
+        let upgrade = Upgrade { own: self, former, notes: Notes::of(former) };
+        let mut checked = self.outputs.iter().filter(|(output, _)| !upgrade.is_discarded(output));
+        checked.find_map(|(output, routes)| upgrade.find_early_use(output, routes, past)).map_or(Ok(()), Err)
+    }
 }
 
 impl<'a> Upgrade<'a> {
     fn vet(&self) -> Result<(), String> {
-        let Upgrade { own: Version { kept, outputs, discards }, former, .. } = self;
+        let Upgrade { own: Version { kept, outputs, discards, .. }, former, .. } = self;
         if let Some(Discard { stage, version }) = discards.iter().find(|it| {
             it.version <= former.version
                 && self.is_inherited(&it.stage)
@@ -138,8 +172,12 @@ impl<'a> Upgrade<'a> {
                 former.version + 1
             ));
         }
+        let pairing = Pairing::new(self.own, former);
+        if let Some(reason) = pairing.doubtful.iter().find_map(|stage| self.find_doubt(stage)) {
+            return Err(reason);
+        }
         // Only a savepoint's stages have not been renamed by now.
-        if let Some((old, new)) = names::find(kept, former).iter().find(|(_, new)| self.kept(new).is_some()) {
+        if let Some((old, new)) = pairing.renames(self.own, former).iter().find(|(_, new)| self.kept(new).is_some()) {
             return Err(format!(
                 "{old} is now called {new}, since rules that name their stages alike are in another order. Start with the rules \
                  of the savepoint in their order, and any new ones after them, and then upgrade"
@@ -157,7 +195,7 @@ impl<'a> Upgrade<'a> {
     }
 
     fn kept(&self, stage: &str) -> Option<&'a Kept> {
-        self.own.kept.iter().find(|it| it.stage == stage)
+        self.own.kept(stage)
     }
 
     fn hint(&self, stage: &str, name: &str) -> Option<&'a String> {
@@ -243,6 +281,19 @@ impl<'a> Upgrade<'a> {
             })
     }
 
+    /// Why `stage` may not take its namesake's state, or start without, though nothing shows which rule has had that.
+    fn find_doubt(&self, stage: &str) -> Option<String> {
+        let passes = |route: &Route| route.hops().iter().flat_map(|hop| &hop.stages).any(|it| it == stage);
+        let mut outputs = self.own.outputs.iter().filter(|(_, routes)| routes.iter().any(passes));
+        let (output, _) = outputs.find(|(output, _)| !self.is_discarded(output) && !self.is_discarded(stage))?;
+        Some(format!(
+            "several rules of {output} have a stage like {stage}, and so much has changed that nothing shows which has had which \
+             state. Change only one of them in each upgrade, or first give each a constant column such as its name. Or have them \
+             go by their order in the file, with {}",
+            self.discarding(output)
+        ))
+    }
+
     /// Why the state of `stage` cannot be taken on.
     fn find_misreading(&self, stage: &str) -> Option<String> {
         let discard = || self.giving_up(stage);
@@ -291,9 +342,14 @@ impl<'a> Upgrade<'a> {
     /// The ids of the fields that this version would look for in the rows of a stage, and not find there.
     fn lacking_fields(&self, own: &'a Kept) -> Vec<&'a str> {
         let Some(hints) = self.former.terms.hints.get(&own.stage) else { return Vec::new() };
-        // Up to stored format 28, a window noted none.
+        // Up to stored format 28, a window noted only the aggregates that had names.
         if !hints.keys().any(|it| it.starts_with(TYPE_OF)) {
-            return Vec::new();
+            let is_new = |name: &str| {
+                own.terms
+                    .get(&Term::Aggregate(name.to_owned()))
+                    .is_some_and(|meaning| hints.values().all(|it| it != meaning))
+            };
+            return own.names.iter().filter(|(_, name)| is_new(name)).map(|(id, _)| &**id).collect();
         }
         // A union's column may get another definition, and the rows that wait keep the old. But it may not get another's name.
         let stored = self.notes.as_ref().and_then(|it| it.meanings.get(&own.stage));
@@ -312,8 +368,10 @@ impl<'a> Upgrade<'a> {
 
     /// Whether the rows of a stage have a field that this version does not know, other than one that was computed.
     fn has_dropped_field(&self, own: &Kept) -> bool {
-        let mut stored = self.former.terms.hints[&own.stage].keys().filter_map(|it| it.strip_prefix(TYPE_OF));
-        stored.any(|id| !id.contains(UNNAMED) && !own.names.contains_key(id))
+        self.former.terms.hints[&own.stage].iter().any(|(hint, words)| match hint.strip_prefix(TYPE_OF) {
+            Some(id) => !id.contains(UNNAMED) && !own.names.contains_key(id),
+            None => hint.starts_with(AGGREGATE) && own.contents.iter().all(|it| it.to_string() != *words),
+        })
     }
 
     fn outline<'s>(&self, stages: impl IntoIterator<Item = &'s str>, rule: Option<&'s Rule>) -> Outline<'s> {
@@ -321,15 +379,24 @@ impl<'a> Upgrade<'a> {
         Outline { stages: stages.map(|(_, stage)| stage).collect(), rule }
     }
 
-    /// How `output` would miss some of the rows that wait on their way to it, get them twice or get them wrong.
-    fn find_loss(&self, output: &str, routes: &[Route]) -> Option<String> {
-        let stored = self.former.terms.hints.get(output).map(routes_in).unwrap_or_default();
+    fn stored_routes(&self, output: &str) -> Vec<Vec<String>> {
+        self.former.terms.hints.get(output).map(routes_in).unwrap_or_default()
+    }
+
+    fn matching<'s>(&'s self, output: &str, stored: &'s [Vec<String>], routes: &'s [Route]) -> Matching<'s> {
         let rule_of = |index| self.notes.as_ref()?.rules.get(output)?.get(index);
         let before =
             stored.iter().enumerate().map(|(index, it)| self.outline(it.iter().map(|it| &**it), rule_of(index)));
         let now = routes.iter().map(|it| self.outline(it.stages(), Some(&it.rule)));
-        let (matching, consent) = (Matching::new(before.collect(), now.collect()), self.discarding(output));
-        if let Some(stage) = matching.find_move(|source| self.is_inherited(source)) {
+        Matching::new(before.collect(), now.collect())
+    }
+
+    /// How `output` would miss some of the rows that wait on their way to it, get them twice or get them wrong.
+    fn find_loss(&self, output: &str, routes: &[Route]) -> Option<String> {
+        let stored = self.stored_routes(output);
+        let (matching, consent) = (self.matching(output, &stored, routes), self.discarding(output));
+        let goes_on = |source: &str| self.is_inherited(source) || self.former.terms.moved_sources.contains(source);
+        if let Some(stage) = matching.find_move(goes_on) {
             return Some(format!(
                 "{output} would miss the rows that wait in {stage}, or get them twice, since it has moved past that. Put it back, \
                  or accept that with {consent} If one rule is only edited and another is added or dropped, make two upgrades"
@@ -353,8 +420,11 @@ impl<'a> Upgrade<'a> {
                          declare a second table of the same stream, and join that"
                     ));
                 }
-                let formers = matching.formers(index, stage);
-                let harm = Some(&waiting).filter(|it| !it.is_empty()).and_then(|it| route.find_harm(stage, it, self.has_dropped_field(own), &formers))?;
+                if waiting.is_empty() {
+                    return None;
+                }
+                let since = if self.has_dropped_field(own) { Since::Replacing } else { Since::Now };
+                let harm = route.find_harm(stage, &waiting, since, &matching.formers(index, stage))?;
                 let fields = Vec::from_iter(waiting.iter().map(|id| &*own.names[*id])).join(", ");
                 Some(format!(
                     "the rows that wait in {stage} lack {fields}, which would be null in them and so decide {harm} of {output}. Keep \

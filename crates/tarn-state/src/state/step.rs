@@ -62,6 +62,7 @@ impl State {
             self.usual_row_bytes = self.cache.usual_row_bytes();
         }
         (self.is_in_step, self.leads) = (true, true);
+        self.sweeps.wake_reserve();
         self.new_rows.rows.len()
     }
 
@@ -266,6 +267,11 @@ impl State {
             return address;
         }
         self.relocate(address, Area::Scratch, body_bytes + body_bytes / 4 + SCRATCH_ROOM_BYTES)
+    }
+
+    /// How many rows the present step has resolved. None of them can leave memory until it ends.
+    pub fn rows_in_step(&self) -> usize {
+        self.cache.handles.count()
     }
 
     /// Ends the life of all handles. Rows can be evicted and swept only between steps.

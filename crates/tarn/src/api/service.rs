@@ -38,6 +38,12 @@ pub trait Service: Send + Sync + 'static {
         IdUse::ByRequest
     }
 
+    /// One permit for each call that the whole process may have under way, if each takes one of its open files.
+    #[doc(hidden)]
+    fn connections(&self) -> Option<&tokio::sync::Semaphore> {
+        None
+    }
+
     /// Whether this answer may mean only that an earlier attempt with the same id is still being worked on. Where there may
     /// have been one, the call is tried again, and this answer counts only if it still comes a whole timeout after that attempt.
     fn may_mean_busy(&self, _answer: &Self::Answer) -> bool {
@@ -143,7 +149,8 @@ impl<S: Service> Lookup<S> {
     }
 
     /// How many records may be waiting, for a call or behind one, before the task stops taking more. The default is
-    /// 16,384. It also stops once they take 16 MiB, or a 32nd of the worker's memory if that is less.
+    /// 16,384. It also stops once they take 16 MiB, or a 32nd of the worker's memory if that is less. Answers may take
+    /// as much again, and no call starts while a typical one would not fit.
     pub fn waiting_max(mut self, records: usize) -> Self {
         self.limits.waiting_max = records;
         self

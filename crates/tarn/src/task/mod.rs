@@ -41,6 +41,7 @@ use crate::step::lineage::Lineage;
 use crate::step::rows::{Rows, Watch};
 use crate::step::{Keys, Step};
 use crate::task::spot_check::SpotChecks;
+use crate::upgrade::gaps::{self, Gaps};
 use crate::upgrade::succession::Succession;
 use key_sample::KeySample;
 use key_types::KeyTypes;
@@ -48,7 +49,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use rounds::Circuit;
 use serde::{Deserialize, Serialize};
-use std::cell::{OnceCell, Ref, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, Ref, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -81,10 +82,13 @@ pub(crate) struct Task {
     randoms: Vec<Xoshiro256PlusPlus>,
     portion: Portion,
     succession: Succession,
+    gaps: Rc<Gaps>,
     loading: LoadedBefore,
     idle_lags: IdleLags,
     /// After a reshaping, see [`awaited_turn`](tarn_plan::program::Timekeeping::awaited_turn).
     awaited_turn: u8,
+    /// Whether a stage is [midway](crate::operators::midway), or was in the last step.
+    is_midway: bool,
     /// Until anything may have changed a timer. The runtime asks for it several times in each of its rounds.
     next_timer_us: OnceCell<Option<u64>>,
     keeps_lineage: bool,
@@ -99,6 +103,8 @@ pub(crate) struct Task {
     /// If they come with keys.
     key_sample: Option<KeySample>,
     key_types: RefCell<KeyTypes>,
+    /// See [`Wiring::earlier_read_us`].
+    earlier_read_us: Rc<Cell<u64>>,
     /// The job's stages that may have collections.
     processes: BTreeSet<String>,
     watch: Watch,
@@ -138,9 +144,11 @@ pub(crate) struct Meta {
     defaults: BTreeMap<String, Vec<u8>>,
 }
 
-fn read_meta(bytes: &[u8]) -> Result<(Meta, KeyTypes)> {
+/// Also gives what may follow it: the types of keys that are in doubt, and then [`Wiring::earlier_read_us`].
+fn read_meta(bytes: &[u8]) -> Result<(Meta, KeyTypes, u64)> {
     let (meta, rest) = postcard::take_from_bytes(bytes)?;
-    Ok((meta, if rest.is_empty() { KeyTypes::default() } else { postcard::from_bytes(rest)? }))
+    let (key_types, rest) = if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
+    Ok((meta, key_types, if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? }))
 }
 
 /// A task's slots, and one stage's part of its meta.
@@ -197,9 +205,11 @@ impl Task {
                 parallelism: wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism,
             },
             succession: graph.succession.clone(),
+            gaps: Rc::default(),
             loading: graph.loaded_before(wiring.setting.vertex),
             idle_lags: IdleLags::of(graph, wiring.setting.vertex),
             awaited_turn: 0,
+            is_midway: false,
             next_timer_us: OnceCell::new(),
             keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letter_id(wiring.setting.vertex),
@@ -216,6 +226,7 @@ impl Task {
             records: 0,
             key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
             key_types: RefCell::default(),
+            earlier_read_us: wiring.earlier_read_us,
             processes: graph.processes.keys().cloned().collect(),
             watch: Watch::default(),
             checks: SpotChecks::new(graph.interpreter.clone(), graph.is_scrutinized),
@@ -306,6 +317,7 @@ impl Stages for Task {
             let occasion = Occasion::Step { clock_us: input.clock_us, secret: input.secret };
             return self.in_interpreter(occasion, |task| task.run(input, state, output));
         }
+        self.gaps.enter();
         let _models = self.use_models(&mut input.answers)?;
         self.with_schemas(|schemas| schemas.learn(&mut input.answers))?;
         if input.timers_max != Some(0) {
@@ -331,6 +343,7 @@ impl Stages for Task {
             randoms: &mut self.randoms,
             watermark,
             horizon_us: None,
+            unfinished_us: None,
             timers_await_loading: self.awaited_turn > 0,
             rank_offset: 0,
             station: &stations[0],
@@ -367,6 +380,7 @@ impl Stages for Task {
             key_types.watching_maps(|| self.circuit.run(&mut self.members, &mut step))
         });
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
+        self.is_midway = step.unfinished_us.is_some();
         let next_due_us = |index: &usize| self.members[*index].operator.borrow().next_event_timer_us();
         let backlog = step.input.watermark.backlog;
         let releasing = self.releases.iter().flat_map(|it| it.stations.keys());
@@ -396,11 +410,14 @@ impl Stages for Task {
 
 impl Restoring for Task {
     fn restore(&mut self, meta: &[u8], state: &mut State) -> Result<(), Failure> {
-        let (Meta { mut slots, mut parts, figures, awaited_turn, .. }, key_types) = match meta {
+        let (Meta { mut slots, mut parts, figures, awaited_turn, .. }, key_types, read_us) = match meta {
             [] => Default::default(),
             _ => blame(self.first_stage(), || read_meta(meta))?,
         };
         self.key_types.replace(key_types);
+        self.earlier_read_us.set(read_us);
+        self.is_midway = parts.values().any(|part| crate::operators::midway::is_marked(part));
+        self.gaps = blame(self.first_stage(), || Gaps::of(parts.remove(gaps::META_PART).as_ref()))?.into();
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
             blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }
@@ -450,6 +467,7 @@ impl Restoring for Task {
         let default = |stage: &str| Some((stage.to_owned(), self.succession.defaults.get(stage)?.description.clone()));
         meta.defaults.extend(self.stage_names().filter_map(default));
         meta.figures = self.figures();
+        meta.parts.extend(self.gaps.part());
         let held = blame(self.first_stage(), || self.lanes().map_or(Ok(Vec::new()), |mut lanes| lanes.cut(state)))?;
         meta.parts.extend((!held.is_empty()).then(|| (lanes::META_PART.to_owned(), held.into())));
         for (stage, mut operator) in Member::stages(&mut self.members) {
@@ -458,9 +476,10 @@ impl Restoring for Task {
                 meta.parts.insert(stage.to_owned(), part.into());
             }
         }
-        blame(self.first_stage(), || match &*self.key_types.borrow() {
-            key_types if key_types.is_empty() => Ok(postcard::to_stdvec(&meta)?),
-            key_types => Ok(postcard::to_stdvec(&(meta, key_types))?),
+        blame(self.first_stage(), || match (&*self.key_types.borrow(), self.earlier_read_us.get()) {
+            (key_types, 0) if key_types.is_empty() => Ok(postcard::to_stdvec(&meta)?),
+            (key_types, 0) => Ok(postcard::to_stdvec(&(meta, key_types))?),
+            (key_types, read_us) => Ok(postcard::to_stdvec(&(meta, key_types, read_us))?),
         })
     }
 }
