@@ -77,6 +77,10 @@ impl Exit {
     /// `close` has the connection end after the answer that it owes.
     async fn see_out<C: Future>(&self, connection: C, close: impl FnOnce(Pin<&mut C>)) {
         let (mut connection, mut phase) = (pin!(connection), self.0.subscribe());
+        // Callers that kept coming would never let it end.
+        if *phase.borrow() == Phase::Closing {
+            return;
+        }
         tokio::select! {
             biased;
             // Clients hang up all the time, and one that sent nonsense has been told so.
