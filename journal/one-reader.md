@@ -14,8 +14,17 @@ Each reader had its own rules for names and for values.
 Names go by `format/row/names.rs`: the same name, or else the same but for case, or else any spelling. SQL asks there only if a column is unfilled and a field is left over.
 Python asks before it decodes if the type has a default anywhere, and otherwise only once decoding has failed.
 
-A Rust type is read through a wrapper of serde's deserializer, which sees each struct's fields. It reads a message as it is written until some name is another spelling of a field's. A later name may be nearer, so it then starts again, and lists each object's names first.
-The wrapper was there for wide integers, and now reads every message. Its cost was not measured.
+A Rust type is read through a wrapper of serde's deserializer, which sees each struct's fields. It reads a message as it is written until an object has left a field empty and had another spelling of its name. It then starts again, and lists each object's names first.
+The wrapper was there for wide integers, and now reads every message. These are the best of 40 rounds for a record of eight fields, optimised, on a crowded machine:
+
+| ns to decode a message | with just those fields | with four others, and one missing |
+| --- | --- | --- |
+| serde alone | 340 | 440 |
+| Each other name is held against every field | 410 | 770 |
+| The same, after a look at the names' ends | 410 | 670 |
+| **Only against the fields that stayed empty** | 410 | 600 |
+
+The seeded comparison of the two readers also found that a backfill took only exact names in an enum's variant.
 
 For values, SQL's live reader falls back on the backfill's conversion of one cell. The backfill passes any JSON that it cannot convert to the live reader, as it is written.
 

@@ -1,15 +1,19 @@
 //! When two names are those of one field. A job's readers and its gateways must agree on that.
 
 /// Whether two names differ only in case, spaces and punctuation.
+#[inline]
 pub fn is_spelling_of(one: &str, other: &str) -> bool {
-    // A reader asks this of each field that it ignores, and most differ at once.
-    if let ([first, ..], [others, ..]) = (one.as_bytes(), other.as_bytes())
-        && first.is_ascii_alphanumeric()
-        && others.is_ascii_alphanumeric()
-        && !first.eq_ignore_ascii_case(others)
-    {
-        return false;
+    // A reader asks this of each field that it ignores, and most differ at one end.
+    let differ = |own: &u8, others: &u8| {
+        own | 0x20 != others | 0x20 && own.is_ascii_alphanumeric() && others.is_ascii_alphanumeric()
+    };
+    match (one.as_bytes(), other.as_bytes()) {
+        ([first, .., last], [start, .., end]) if differ(first, start) || differ(last, end) => false,
+        _ => have_same_letters(one, other),
     }
+}
+
+fn have_same_letters(one: &str, other: &str) -> bool {
     let is_letter = |it: &char| !it.is_whitespace() && !matches!(it, '_' | '-');
     if one.is_ascii() && other.is_ascii() {
         let [one, other] =

@@ -7,6 +7,7 @@ use super::row::{JsonText, fills_nothing, is_spelling_of, meant_by, names_in};
 use serde::de::value::{BorrowedStrDeserializer, StrDeserializer};
 use serde::de::{self, Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
 use serde_json::value::RawValue;
+use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::cell::Cell;
 use std::fmt;
@@ -56,7 +57,7 @@ struct Watch {
 #[derive(Clone, Copy, PartialEq)]
 enum Names {
     Exact,
-    /// Until one is another spelling of a field's. A later one may be nearer to that, so the reading then starts again.
+    /// Until an object has left a field empty, and had another spelling of its name. The reading then starts again.
     AsWritten,
     /// Each object's names are all read before any fills a field.
     Respelt,
@@ -316,73 +317,77 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Record<'_, V> {
     fn visit_map<A: de::MapAccess<'de>>(self, entries: A) -> Result<V::Value, A::Error> {
         let (Record { visitor, fields, given }, mut tally) = (self, Tally::default());
         let (entries, Watched { inner, watch, is_top, .. }) = (visitor.watch(entries), visitor);
-        let record = inner.visit_map(Entries { entries, fields, given, tally: &mut tally })?;
-        if is_top && tally.filled == 0 && tally.has_others && !fields.is_empty() {
-            watch.unfilled.set(Some(fields));
+        let record = inner.visit_map(Entries { entries, fields, given, tally: &mut tally });
+        if !tally.others.is_empty() {
+            if watch.names.get() == Names::AsWritten && tally.has_misspelt(fields) {
+                watch.names.set(Names::Respelt);
+                return Err(de::Error::custom("it must be read again"));
+            }
+            if is_top && tally.next == 0 && !fields.is_empty() {
+                watch.unfilled.set(Some(fields));
+            }
         }
-        Ok(record)
+        record
     }
 }
 
 /// Those of an object that is read as a struct.
-struct Entries<'r, A> {
+struct Entries<'r, 'de, A> {
     entries: Watched<'r, A>,
     fields: &'static [Name],
     given: &'r [Cow<'r, str>],
-    tally: &'r mut Tally,
+    tally: &'r mut Tally<'de>,
 }
 
 #[derive(Default)]
-struct Tally {
-    filled: usize,
-    has_others: bool,
+struct Tally<'de> {
+    /// The place after that of the last field which was filled. Fields mostly come in the type's order.
+    next: usize,
+    /// A bit for each of the first fields, which is set once that is filled.
+    filled: u64,
+    /// The names that have filled none.
+    others: SmallVec<[Cow<'de, str>; 8]>,
 }
 
-impl Tally {
-    /// The field that `name` fills, or else that name. There is neither if the reading must start again.
+impl Tally<'_> {
     #[inline]
-    fn field_of<'a>(
-        &mut self,
-        name: &'a str,
-        fields: &[Name],
-        given: &[Cow<'_, str>],
-        watch: &Watch,
-    ) -> Option<&'a str> {
-        let meant = match watch.names.get() {
-            // Fields mostly come in the type's order.
-            _ if fields.get(self.filled) == Some(&name) || fields.contains(&name) => Some(name),
-            Names::Respelt => meant_by(name, fields.iter().copied(), given.iter().map(|it| &**it)),
-            Names::AsWritten if fields.iter().any(|it| is_spelling_of(it, name)) => {
-                watch.names.set(Names::Respelt);
-                return None;
-            }
-            _ => None,
-        };
-        self.filled += usize::from(meant.is_some());
-        self.has_others |= meant.is_none();
-        Some(meant.unwrap_or(name))
+    fn fill(&mut self, name: &str, fields: &[Name]) -> Option<Name> {
+        let is_next = fields.get(self.next) == Some(&name);
+        let place = if is_next { self.next } else { fields.iter().position(|it| *it == name)? };
+        (self.next, self.filled) = (place + 1, self.filled | Tally::bit_of(place));
+        Some(fields[place])
+    }
+
+    fn bit_of(place: usize) -> u64 {
+        1u64.unbounded_shl(place as u32)
+    }
+
+    fn has_misspelt(&self, fields: &[Name]) -> bool {
+        let mut unfilled = fields.iter().enumerate().filter(|(place, _)| self.filled & Tally::bit_of(*place) == 0);
+        unfilled.any(|(_, field)| self.others.iter().any(|name| is_spelling_of(field, name)))
     }
 }
 
-impl<'de, A: de::MapAccess<'de>> de::MapAccess<'de> for Entries<'_, A> {
+impl<'de, A: de::MapAccess<'de>> de::MapAccess<'de> for Entries<'_, 'de, A> {
     type Error = A::Error;
 
     #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
         let Some(JsonText(name)) = self.entries.inner.next_key()? else { return Ok(None) };
-        let (fields, given, watch) = (self.fields, self.given, self.entries.watch);
-        let again = || de::Error::custom("it must be read again");
+        let (fields, given) = (self.fields, self.given);
+        let mut field = self.tally.fill(&name, fields);
+        if field.is_none() && !given.is_empty() {
+            let meant = meant_by(&name, fields.iter().copied(), given.iter().map(|it| &**it));
+            field = meant.and_then(|meant| self.tally.fill(meant, fields));
+        }
         // A visitor that was written by hand may ask for a `&str`.
-        let key = match name {
-            Cow::Borrowed(name) => {
-                let field = self.tally.field_of(name, fields, given, watch).ok_or_else(again)?;
-                seed.deserialize(BorrowedStrDeserializer::new(field))
-            }
-            Cow::Owned(name) => {
-                let field = self.tally.field_of(&name, fields, given, watch).ok_or_else(again)?;
-                seed.deserialize(StrDeserializer::new(field))
-            }
+        let key = match (field, &name) {
+            (Some(text), _) | (_, &Cow::Borrowed(text)) => seed.deserialize(BorrowedStrDeserializer::new(text)),
+            (_, Cow::Owned(text)) => seed.deserialize(StrDeserializer::new(text)),
         };
+        if field.is_none() {
+            self.tally.others.push(name);
+        }
         key.map(Some)
     }
 
