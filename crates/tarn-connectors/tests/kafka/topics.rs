@@ -131,5 +131,5 @@ async fn bookmarks_are_created_though_the_output_lists_a_broker_that_has_been_un
     script(&["tool", "ClusterTool", "unregister", "--bootstrap-server", &servers.endpoints, "--id", "6"]);
     let sink = MainSink { output: job.output(0).to_owned(), first_task: tarn_protocol::TaskId(0), parallelism: 2 };
     claim_new(&job.process().with_main_sink(Some(sink))).await.unwrap();
-    assert_eq!(job.outsider.count_partitions(&job.own_topic("bookmarks")), 2);
+    assert_eq!(job.outsider.count_partitions(&job.own_topic("bookmarks")), 4, "they are as if there were no output");
 }
