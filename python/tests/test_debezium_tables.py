@@ -127,7 +127,7 @@ def test_no_table_behind_a_stage_with_state_is_filled_from_a_topic_that_has_lost
         job.tarn("send", "in", input=json.dumps(change("c", 1, 1, "quiet")))
         wait_for(lambda: not job.tarn("tail", "in", "--no-follow"))
         stop(job)
-    discards = 'job.discard("table", since=1); job.discard("join", since=1)'
+    discards = 'for stage in "table", "between", "join": job.discard(stage, since=1)'
     with launch(tmp_path, code.replace('"customers"', '"customers", version=1') + discards, ONE_PARTITION) as job:
         assert "has lost all before offset" in (settled(job) or "started")
 
