@@ -897,3 +897,7 @@ The test of a source that takes its keys from a sibling sent its messages withou
 
 `test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record` met [an open bug](bugs/clients-403-a-takeover-forgot-the-read-mark.md) when a handover came just before its kill. That one symptom is now an expected failure, if a handover came in the 1.5 s before the kill. Its timing and its other assertions are the same.
 So it is less strict in that case. A second reader objected to a first form, which excused any handover of that turn, and would rather have the bug mended or shown by a test of its own. The exception should go when the bug does.
+
+## Stores without TLS
+
+[Such a store is now refused off loopback](bugs/plain-stores.md), so these are given `--encrypted-network`, and nothing else in them has changed: `a_file_may_give_lists_and_tables`, `with_kafka_the_streams_are_said_to_be_there`, and the fault cases of `bench/src/faults/cluster/launcher.rs`.

@@ -1,7 +1,7 @@
 # Open ways to lose data, and open holes
 
-A list of all known bugs found these in the manual, but not among the known issues. None is mended. This page says for each whether a fix is possible, and what it would take.
-The first five are shown by `python/tests/test_known_issues_losses.py`. The others were judged by reading.
+A list of all known bugs found these in the manual, but not among the known issues. Three have been mended since: [plain-stores](bugs/plain-stores.md), [model-runs-code](bugs/model-runs-code.md) and [handshake-flood](bugs/handshake-flood.md). This page says for each of the others whether a fix is possible, and what it would take.
+The first four are shown by `python/tests/test_known_issues_losses.py`. The others were judged by reading.
 
 ## erase-all
 
@@ -31,11 +31,6 @@ Only a second copy or parity in the store would survive the loss of all of a tas
 Several checkpoint stores add speed, and each file is in one of them. Until the primaries have uploaded a lost store's files again, a task that also loses all its disks has lost its state. [Spreading files](lenders.md) made that true of every large task.
 A fix is possible, by a second copy of each file or by parity across stores. It changes the stored layout and up to doubles the uploads, and was not built.
 
-## model-runs-code
-
-The job's own loader reads the file, so Tarn does not know that it is a pickle, and no check of bytes can tell what a loader will run. A fix needs a second credential, such as a key in the job's code that each file must be signed with.
-That is a new interface, and was not built. The page on security had suggested that no token can run code, and now says that this one can.
-
 ## hash-flood
 
 The order of rows in every stored file is that of a hash with no secret. A secret for each job is possible, but each process that writes files would need it, as would imports and backfills, and all stored state would have to be rewritten once.
@@ -49,7 +44,5 @@ It was not built. The harm is slow reads, which no test may assert.
 | unsynced-stores | Not in Tarn, which cannot see whether a store has synced what it acknowledges |
 | recover | No. It is for when what a replay needs is gone, and it asks first |
 | [earlier output](bugs/earlier-output.md) | No. Those savepoints never noted how far the outputs went |
-| plain-stores | Yes, by refusing a store off loopback that has no TLS, unless `--encrypted-network` is given. It would refuse most existing clusters, and was not built |
-| erase-leftovers | Not for what others own: brokers' segments, logs, savepoints and a bucket's old versions. The folders of a killed `import-share` and of a backfill could go [as a savepoint's does](bugs/tools-513-an-interrupted-savepoint-left-state.md) |
-| handshake-flood | Yes, by a thread for handshakes. It has not been measured |
+| erase-leftovers | Not for what others own: brokers' segments, logs, savepoints and a bucket's old versions. The folders of a killed `import-share` and of a backfill [now go](bugs/erase-leftovers.md) |
 | port-and-proxy | Not for clients that Tarn does not make. Revocation could be added |

@@ -1,7 +1,5 @@
 # clients-808: a float or a decimal never fits a column of integers
 
-This bug is open.
-
 **Found by** a test with the real PostgreSQL, at ab14c33d.
 
 **Showed.** The float 250.0 was written to a `bigint`, and went to `tarn_refused` for its syntax. So did 2.5 and `Decimal("3.00")`. The integer 250 was written.
@@ -9,6 +7,8 @@ This bug is open.
 
 **Cause.** `json_populate_record` gives a number's text to the column's type, and that of an integer takes no point. `fit` in `postgres/values.rs` has no case for integers.
 
-**Likely fix.** Round a number for such a column in `fit`, or at least drop a fraction that is zero.
+**Fix.** `postgres/integers.rs` rounds such a number exactly, with a half going away from zero, as the server rounds a literal. A decimal comes as text, so text that is such a number is rounded too, as a `numeric(9, 0)` would round it.
 
-**Test.** `test_a_whole_float_…` in `python/tests/test_known_issues_clients_8.py`, which is expected to fail.
+**Test.** `test_a_number_with_a_point_is_rounded_for_a_column_of_integers` in `python/tests/test_postgres.py`, and that file's unit test.
+
+**Cost.** For a table with integers and no column that needed care, each record is scanned for a digit before a point or an `e`, and parsed once more if it has one. That was not measured.

@@ -1,6 +1,6 @@
 # tools-801: a cached value outlives an edit of its row
 
-It is open, and came with the fix of [user-513](user-513-a-cached-property.md).
+It came with the fix of [user-513](user-513-a-cached-property.md).
 
 **Found by** a reading of the code and a test of a Python job on the real programs, at ab14c33d.
 
@@ -9,6 +9,14 @@ An upgrade that changes the property's code does the same: old keys kept a limit
 
 **Cause.** Cached values are now stored after an object's fields (`_of_fields` in `python/tarn/_layouts.py`). `Hint::mend` in `tarn-columns/src/python/mend.rs` copies those extra parts, even if a field has changed. No upgrade drops them, and neither a savepoint's columns nor `tarn state` shows them.
 
-**The likely fix.** Keep cached values in records, which user-513 needs, and leave them out of state. Or drop them where a field is edited and where the code changes.
+**Fix.** A cached value is stored under a label that has the job's version, and only that version reads it back. An edit of an object, or of anything in it, drops the entries with such a label.
 
-**Test.** `test_an_edited_row_does_not_keep_what_was_cached_before_the_edit` in [`test_known_issues_tools_8.py`](../../python/tests/test_known_issues_tools_8.py), which is expected to fail.
+| option | verdict |
+| --- | --- |
+| Keep cached values in records, and never in state | A payment that a stage keeps in its state would get two case ids again, with no upgrade at all |
+| Label them with a hash of the property's code | That misses the helpers and constants that it uses |
+| Label them with the job's version | Chosen. A job must raise that whenever a stage would give other output |
+
+**Test.** [`test_cached_values.py`](../../python/tests/test_cached_values.py).
+
+**Cost.** About 13 bytes for each cached value. After any upgrade each is computed again, as at f3504233, even in a record that waits. So an id that must last belongs in a field.

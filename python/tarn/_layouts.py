@@ -25,6 +25,10 @@ Direct = tuple[type, tuple[str, ...], list[type] | None]
 # In a key, a whole Decimal with more zeros than this keeps an exponent.
 ZEROS_MAX = 64
 
+# A cached value is stored under this, the job's version, ">" and its name. `mend.rs` knows it too.
+_CACHED = "<cached in "
+_own_cached = f"{_CACHED}0>"
+
 # The ids of the cached values that `_can_store` is trying.
 _trials = contextvars.ContextVar[tuple[int, ...]]("trials", default=())
 
@@ -40,6 +44,12 @@ class Layout(NamedTuple):
     is_constant: Function | None = None
     has_buffer: bool = False
     is_closed: bool = False
+
+
+def note_version(version: int) -> None:
+    """What another version of the job has cached is computed again, since its code may have been another."""
+    global _own_cached
+    _own_cached = f"{_CACHED}{version}>"
 
 
 def _always(_: object) -> bool:
@@ -192,16 +202,18 @@ def _of_fields(cls: type, names: tuple[str, ...], build: Function) -> Layout:
             others -= {name for name in caches & others if not _can_store(vars(value)[name])}
         if not others:
             return dump_fields(value)
-        return *dump_fields(value), {name: getattr(value, name) for name in sorted(others)}
+        labels = {_own_cached + name if name in caches else name: name for name in sorted(others)}
+        return *dump_fields(value), {label: getattr(value, name) for label, name in labels.items()}
 
     def build_all(*parts: Any) -> object:
         if len(parts) == len(names):
             return build(*parts)
         built: object = build(*parts[:-1])
-        for name, part in parts[-1].items():
+        for label, part in parts[-1].items():
+            name = label.removeprefix(_own_cached)
             if name in slots:
                 members[name].__set__(built, part)
-            else:
+            elif not name.startswith(_CACHED):
                 vars(built)[name] = part
         return built
 

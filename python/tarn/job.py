@@ -21,6 +21,7 @@ from tarn import (
     _hints,
     _json,
     _keys,
+    _layouts,
     _native,
     _process,
     _sources,
@@ -245,13 +246,21 @@ class Job:
         """
         self._add(lambda job, _: job.made_up_times())
 
-    def model(self, path: str | os.PathLike[str], load: Callable[[Path], T], *, name: str | None = None) -> Model[T]:
+    def model(
+        self,
+        path: str | os.PathLike[str],
+        load: Callable[[Path], T],
+        *,
+        name: str | None = None,
+        trust_senders: bool = False,
+    ) -> Model[T]:
         """Has each worker call `load(path)` as it starts. Processes whose files differ refuse each other.
 
         If it has a `name`, `tarn model set NAME FILE` replaces the file with no pause. Each worker then calls `load` on a
-        copy of that file, on a thread of its own. A file for which it raises an exception is refused.
+        copy of that file, on a thread of its own. A file for which it raises an exception is refused. So is one that it
+        unpickles, unless `trust_senders` says that whoever has the admin token may run code on the workers.
         """
-        model = Model(Path(path), load) if name is None else NamedModel(Path(path), load, name)
+        model = Model(Path(path), load) if name is None else NamedModel(Path(path), load, name, trust_senders)
         self._models.append(model)
         return model
 
@@ -357,6 +366,7 @@ class Job:
         _sources.remember()
         _classes.prefer(_sources.reachable([*self._authors, *self._function_modules()]))
         _classes.settle()
+        _layouts.note_version(self.version)
         _ambient.guard()
         _ambient.rebind()
         if mistakes := [it for stage, function in self._functions for it in _vetting.mistakes(stage, function)]:

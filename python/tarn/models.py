@@ -1,12 +1,13 @@
 """Files that stages need, such as a trained model."""
 
+import contextlib
 import functools
 import hashlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
-from tarn import _native
+from tarn import _native, _pickles
 from tarn._native import PlanError
 
 T_co = TypeVar("T_co", covariant=True)
@@ -56,9 +57,10 @@ class Model(Generic[T_co]):
 class NamedModel(Model[T_co]):
     """One that `tarn model set` can replace. The engine knows which version each step uses."""
 
-    def __init__(self, path: Path, load: Callable[[Path], T_co], name: str) -> None:
-        def load_and_vet(copy: str | Path) -> T_co:
-            value = load(Path(copy))
+    def __init__(self, path: Path, load: Callable[[Path], T_co], name: str, trust_senders: bool) -> None:
+        def load_and_vet(copy: str | Path, is_candidate: bool) -> T_co:
+            with _pickles.refused() if is_candidate and not trust_senders else contextlib.nullcontext():
+                value = load(Path(copy))
             _refuse_threads(Path(path.name), value)
             return value
 

@@ -2,12 +2,14 @@
 
 import os
 import signal
+import socket
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
-from known_issues import launch
-from support import PATIENCE_S, Launcher, server, wait_for
+from known_issues import launch, script
+from support import PATIENCE_S, PROGRAMS, Launcher, server, wait_for
 
 CARD = "Zq7Xw9Jk3Vb5Np1Ym8Rt"
 COUNTS = """
@@ -99,6 +101,45 @@ def test_an_interrupted_savepoint_leaves_no_temporary_folder(tmp_path: Path, end
                 os.kill(pid, signal.SIGCONT)
         assert command.wait(PATIENCE_S) == -ending
         wait_for(lambda: not list(scratch.iterdir()))
+
+
+def test_a_backfill_that_is_killed_before_its_workers_run_leaves_no_temporary_folder(tmp_path: Path) -> None:
+    (scratch := tmp_path / "scratch").mkdir()
+    # This stands for a job that is slow to start. It ends with the command.
+    words = [f"{PROGRAMS}/tarn", "backfill", "--input=in=rows", "--output=out=out", "--", "sh", "-c", "touch started; exec cat"]
+    with subprocess.Popen(words, cwd=tmp_path, env=os.environ | {"TMPDIR": str(scratch)}) as command:
+        try:
+            wait_for((tmp_path / "started").exists)
+            assert list(scratch.iterdir())
+        finally:
+            command.kill()
+    wait_for(lambda: not list(scratch.iterdir()))
+
+
+def test_an_import_that_is_killed_leaves_no_copy_of_the_state(tmp_path: Path) -> None:
+    # This bucket never answers, so the import cannot end by itself.
+    with socket.create_server(("127.0.0.1", 0)) as bucket:
+        files = f"--import=count=http://127.0.0.1:{bucket.getsockname()[1]}/bucket/rows"
+        words = [
+            f"{PROGRAMS}/tarn",
+            "run",
+            files,
+            "--http=127.0.0.1:0",
+            "--",
+            sys.executable,
+            str(script(tmp_path, COUNTS)),
+        ]
+        variables = os.environ | {"AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}
+        bucket.settimeout(PATIENCE_S)
+        with subprocess.Popen(words, cwd=tmp_path, env=variables, start_new_session=True) as command:
+            try:
+                connection, _ = bucket.accept()
+                [folder] = tmp_path.glob("tarn-data/check/import-0/*")
+                (folder / "state").write_text(CARD)
+            finally:
+                os.killpg(command.pid, signal.SIGKILL)
+        with connection:
+            wait_for(lambda: not folder.exists())
 
 
 @pytest.mark.parametrize(

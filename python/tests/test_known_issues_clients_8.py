@@ -1,16 +1,11 @@
 """Open bugs of Debezium's snapshots and columns, and of the PostgreSQL sink; see docs/known-issues.md."""
 
 import json
-from pathlib import Path
 from typing import Any
 
 import tarn
-import test_postgres
 from known_issues import expect, known_issue, no_failure, running
 from tarn.testing import JobFailed, TestRun
-from test_postgres import create, write
-
-address = test_postgres.address
 
 START_US = 1_700_000_000_000_000
 UNCHANGED = "__debezium_unavailable_value"
@@ -126,15 +121,3 @@ def test_a_null_of_json_fills_an_optional_field() -> None:
     with no_failure(symptom='"null" is not an object'), running(table_of(Choosy)) as run:
         send(run, "c", 1, prefs="null")
         assert run.take("out") == [[1, {"prefs": None}]]
-
-
-@known_issue("clients-808")
-def test_a_whole_float_fills_a_column_of_integers(address: str, tmp_path: Path) -> None:
-    database = create(address, "CREATE TABLE t (it bigint)")
-    expect(write(database, tmp_path, "[dict(it=250.0)]"), (["250"], 0), symptom=([], 1))
-
-
-@known_issue("clients-809")
-def test_an_upserts_key_goes_to_the_column_of_its_name_in_lower_case(address: str, tmp_path: Path) -> None:
-    database = create(address, "CREATE TABLE t (cardId int PRIMARY KEY, it int)")
-    expect(write(database, tmp_path, "[dict(cardId=1, it=2)]", upsert=True), (["2"], 0), symptom=([], 1))

@@ -1,7 +1,5 @@
 """Open ways to lose data, and open holes; see docs/known-issues.md."""
 
-import os
-import pickle
 import shutil
 import subprocess
 from pathlib import Path
@@ -67,29 +65,3 @@ def test_a_job_outlasts_the_loss_of_its_disks_after_harm_to_one_store(tmp_path: 
     with launch(tmp_path, COUNTS, flag) as job:
         why = settled(job)
         expect("lost" if "cannot restore" in why else why, "", symptom="lost")
-
-
-class Folder:
-    """A pickle of this makes a folder when it is loaded."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = path
-
-    def __reduce__(self) -> tuple[object, tuple[str, int, bool]]:
-        return os.makedirs, (str(self.path), 0o700, True)
-
-
-@known_issue("model-runs-code")
-def test_setting_a_pickled_model_runs_no_code_of_its_senders(tmp_path: Path) -> None:
-    code = """
-import pickle
-
-job = tarn.Job("scores")
-model = job.model("first.pkl", lambda path: pickle.loads(path.read_bytes()), name="score")
-job.source("in", int).map(lambda it: str(model.value), name="judge").sink("out")"""
-    (tmp_path / "first.pkl").write_bytes(pickle.dumps(1))
-    (tmp_path / "second.pkl").write_bytes(pickle.dumps(Folder(tmp_path / "made")))
-    with launch(tmp_path, code) as job:
-        job.await_protection()
-        subprocess.run(["tarn", "model", "set", "score", tmp_path / "second.pkl"], env=job.variables)
-        expect((tmp_path / "made").exists(), False, symptom=True)

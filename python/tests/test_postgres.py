@@ -1,10 +1,12 @@
 """Rows reach a PostgreSQL table unchanged and one by one, or are set aside."""
 
+import json
 import os
 import signal
 import subprocess
 import tempfile
 import time
+import urllib.request
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -396,3 +398,40 @@ def test_a_commit_is_synced_after_a_reload_has_turned_that_off(address: str, tmp
         wait_for(lambda: database.query("SHOW synchronous_commit") == ["off"])
         job.send("in", 2)
         assert wait_for(lambda: database.query("SELECT it FROM t WHERE id = 2")) == ["on"]
+
+
+def test_a_number_with_a_point_is_rounded_for_a_column_of_integers(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it bigint)")
+    rows = "[dict(it=it) for it in (250.0, -2.5, 1e18, __import__('decimal').Decimal('3.00'), 7, 1e19)]"
+    assert write(database, tmp_path, rows) == (sorted(["250", "-3", str(10**18), "3", "7"]), 1)
+
+
+@pytest.mark.parametrize("key", ["int", "numeric"])
+def test_an_upserts_key_goes_to_the_column_of_its_name_in_lower_case(address: str, tmp_path: Path, key: str) -> None:
+    database = create(address, f"CREATE TABLE t (cardId {key} PRIMARY KEY, it int)")
+    assert write(database, tmp_path, "[dict(cardId=1, it=2), dict(cardId=1.0, it=3)]", upsert=True) == (["3"], 0)
+
+
+AUDITED = """
+job = tarn.Job("audited")
+requests = job.serve("pay", dict).key_by(lambda _: 0)
+requests.reply("pay")
+requests.map(lambda it: it["row"]).sink_to_table("t")
+"""
+
+
+def test_no_field_of_a_request_stops_the_job(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, it int DEFAULT 1)")
+    with launch(tmp_path, AUDITED, "--postgres", database.url) as job:
+        job.await_protection()
+        for number, row in enumerate([{"it": 3, "xmin": 1}, {"id": 1}, {}, {"it": 2}]):
+            body = json.dumps({"id": number, "row": row}).encode()
+            request = urllib.request.Request(f"{job.variables['TARN_URL']}/serve/pay", body, {"Tarn-Deadline": "15s"})
+            urllib.request.urlopen(request, timeout=PATIENCE_S).close()
+        assert wait_for(lambda: job.status().get("error") or len(database.values()) == 2) is True
+        assert (database.values(), len(database.query("SELECT 1 FROM tarn_refused"))) == (["1", "2"], 2)
+
+
+def test_a_column_that_the_jobs_own_records_lack_stops_the_job(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it int)")
+    assert 'table t has no column "other"; add it' in write(database, tmp_path, "[dict(other=1)]")

@@ -76,6 +76,7 @@ impl Database {
             sinks: vec![vec![TaskId(0), TaskId(1)]],
             tables: [table(0, "log"), table(1, "public.latest")].into(),
             sets_aside: false,
+            requested: [].into(),
             streams: Arc::new(NoStreams),
         }
     }

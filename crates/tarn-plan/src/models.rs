@@ -72,8 +72,17 @@ impl TryFrom<String> for Digest {
     }
 }
 
+/// Whether a job has taken a file on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    /// It is the job's own, or has been set.
+    Accepted,
+    /// Someone has sent it, and it is set only if it loads. It must not get to run code.
+    Candidate,
+}
+
 /// Makes of a file what stages use, or says why it cannot.
-pub type Loader = Box<dyn Fn(&Path) -> Result<Box<dyn Any + Send + Sync>, String> + Send + Sync>;
+pub type Loader = Box<dyn Fn(&Path, Standing) -> Result<Box<dyn Any + Send + Sync>, String> + Send + Sync>;
 
 /// One of a job's models, and the versions of it that this process has loaded.
 pub struct Model {
@@ -117,8 +126,8 @@ impl Model {
     }
 
     /// Runs the loader on a file that should have `digest`.
-    pub fn load(&self, digest: Digest, path: &Path) -> Result<Arc<Loaded>, String> {
-        let value = (self.loader)(path)?;
+    pub fn load(&self, digest: Digest, path: &Path, standing: Standing) -> Result<Arc<Loaded>, String> {
+        let value = (self.loader)(path, standing)?;
         if Digest::of_file(path).ok() != Some(digest) {
             return Err(format!("{} has changed since the process started", path.display()));
         }
@@ -135,7 +144,7 @@ impl Model {
     /// Its own version, which is loaded now if it has not been.
     pub fn own(&self) -> Result<Arc<Loaded>, String> {
         let unfit = |why| format!("model {:?} does not load from {}: {why}", self.name, self.own_path.display());
-        self.get(self.own).map_or_else(|| self.load(self.own, &self.own_path).map_err(unfit), Ok)
+        self.get(self.own).map_or_else(|| self.load(self.own, &self.own_path, Standing::Accepted).map_err(unfit), Ok)
     }
 
     /// The version that live steps are to use. Only its own can still be waiting to be loaded.

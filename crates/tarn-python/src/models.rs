@@ -32,8 +32,9 @@ impl Model {
 impl Model {
     #[new]
     fn new(name: &str, path: PathBuf, load: Py<PyAny>) -> PyResult<Model> {
-        let load = move |path: &std::path::Path| match python(|py| load.call1(py, (path,)).map_err(|it| it.to_string()))
-        {
+        let load = move |path: &std::path::Path, is_candidate: bool| match python(|py| {
+            load.call1(py, (path, is_candidate)).map_err(|it| it.to_string())
+        }) {
             Ok(value) => Ok(Value(Some(value))),
             Err(why) => Err(why.into()),
         };

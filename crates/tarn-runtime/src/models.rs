@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn no_choice_that_is_in_force_is_dropped_for_lack_of_room() {
-        let model = |it: Choice| Model::new(&it.name, "file".into(), it.own, Box::new(|_| Err("unused".into())));
+        let model = |it: Choice| Model::new(&it.name, "file".into(), it.own, Box::new(|_, _| Err("unused".into())));
         let models = Vec::from_iter((0..300).map(|it| Arc::new(model(choice(it, 1)))));
         let mut all = Vec::from_iter((0..600).map(|it| choice(it, 1)));
         drop_oldest(&mut all, &models);

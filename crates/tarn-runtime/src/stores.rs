@@ -84,7 +84,7 @@ impl Stores {
             ),
             None => local_stores(settings, job.clone(), generation),
         }?;
-        tables::add(stores, settings, plan, job, generation, program.has_dead_letters())
+        tables::add(stores, settings, plan, job, generation, program)
     }
 }
 

@@ -35,7 +35,7 @@ fn a_flag_wins_over_the_file_and_the_file_over_a_default() {
 #[test]
 fn a_file_may_give_lists_and_tables() {
     let file = "kafka = ['a:1', 'b:2']\netcd = ['c:3', 'd:4']\n[kafka-option]\nsasl.password = 'se,cr=et'\nx = 1";
-    let settings = resolve("", file).unwrap();
+    let settings = resolve("--encrypted-network", file).unwrap();
     assert_eq!(settings.kafka.as_deref(), Some("a:1,b:2"));
     assert_eq!(settings.etcd, ["c:3", "d:4"]);
     let options: Vec<_> = settings.kafka_options.iter().map(|option| (&*option.key, &*option.value)).collect();
@@ -95,6 +95,39 @@ fn http_leaves_the_machine_in_the_clear_only_on_the_operator_s_word() {
     assert!(resolve(flags, "").unwrap_err().contains("--encrypted-network"));
     for word in ["encrypted-network = true", "insecure = true"] {
         resolve(flags, word).unwrap();
+    }
+}
+
+#[test]
+fn a_store_is_reached_in_the_clear_only_on_loopback_or_on_the_operator_s_word() {
+    let mut plain = vec![
+        "--kafka 127.0.0.1:1,k:1",
+        "--kafka k:1 --kafka-option security.protocol=SASL_PLAINTEXT",
+        "--etcd https://e:1,HTTP://localhost.example:1",
+        "--etcd [2001:db8::1]:1",
+        "--checkpoints /folder,http://10.0.0.1:9000/bucket",
+        "--from http://s3/bucket/monday",
+        "--import totals=http://s3/bucket/rows",
+    ];
+    if cfg!(feature = "postgres") {
+        plain.extend(["--postgres postgres://me:hunter2@db/x", "--postgres postgres://localhost/x?hostaddr=10.0.0.1"]);
+    }
+    for flags in plain {
+        let error = resolve(flags, "").unwrap_err();
+        assert!(error.contains("does not ask for TLS") && !error.contains("hunter2"), "{flags}: {error}");
+        for word in ["encrypted-network = true", "insecure = true"] {
+            resolve(flags, word).unwrap();
+        }
+    }
+    for flags in [
+        "--kafka localhost:1,127.0.0.2:1,[::1]:1",
+        "--kafka k:1 --kafka-option security.protocol=sasl_ssl",
+        "--etcd https://e:1,127.0.0.1:1,http://[::1]:1",
+        "--checkpoints https://s3/bucket,http://localhost:9000/bucket,/folder",
+        "--postgres postgres://db/x?sslmode=require",
+        "--postgres host=/run/postgresql",
+    ] {
+        resolve(flags, "").unwrap();
     }
 }
 

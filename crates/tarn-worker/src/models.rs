@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tarn_connectors::retry::{persist, warn_while_kept};
-use tarn_plan::models::{Choices, Digest, Model, Order, Readiness};
+use tarn_plan::models::{Choices, Digest, Model, Order, Readiness, Standing};
 use tarn_protocol::Epoch;
 use tarn_runtime::job::Job;
 use tarn_runtime::models::ChoicesRecord;
@@ -70,7 +70,7 @@ impl Library {
             for digest in versions_of(model, &choices).into_iter().filter(|it| model.get(*it).is_none()) {
                 // A store that is away must not keep the worker from starting. The leader will ask for the file again.
                 if let Ok(path) = self.fetch(model, digest).await
-                    && let Err(why) = load(model.clone(), digest, path).await
+                    && let Err(why) = load(model.clone(), digest, path, Standing::Accepted).await
                     && digest == choices.live(model)
                 {
                     return Err(Refusal(format!(
@@ -119,7 +119,7 @@ impl Library {
             has_switched &= model.switch_to(wanted[0]);
             wanted[1..].iter().for_each(|replaced| drop(self.want(model, *replaced, || ())));
             if let Some((_, digest)) = candidate.as_ref().filter(|(name, _)| *name == model.name) {
-                of_candidate = self.want(model, *digest, || ());
+                of_candidate = self.want_as(Standing::Candidate, model, *digest, || ());
                 wanted.push(*digest);
             }
             let (spare, paths) = (model.keep_only(&wanted), self.dir.join(&model.name));
@@ -139,6 +139,16 @@ impl Library {
         digest: Digest,
         wake: impl FnOnce() + Send + 'static,
     ) -> Readiness {
+        self.want_as(Standing::Accepted, model, digest, wake)
+    }
+
+    fn want_as(
+        self: &Arc<Self>,
+        standing: Standing,
+        model: &Arc<Model>,
+        digest: Digest,
+        wake: impl FnOnce() + Send + 'static,
+    ) -> Readiness {
         let (mut attempts, id) = (self.attempts.lock(), (model.name.clone(), digest));
         if model.get(digest).is_some() {
             return Readiness::Ready;
@@ -149,7 +159,8 @@ impl Library {
         attempts.insert(id.clone(), Readiness::Loading);
         let (library, model) = (self.clone(), model.clone());
         self.runtime.spawn(async move {
-            if let Err(why) = async { load(model.clone(), digest, library.fetch(&model, digest).await?).await }.await {
+            let loading = async { load(model.clone(), digest, library.fetch(&model, digest).await?, standing).await };
+            if let Err(why) = loading.await {
                 let _warning = warn_while_kept(format!(
                     "cannot load version {} of model {:?}: {why:#}",
                     digest.version(),
@@ -193,8 +204,8 @@ fn write(path: &Path, file: &[u8]) -> std::io::Result<()> {
     fs::rename(draft, path)
 }
 
-async fn load(model: Arc<Model>, digest: Digest, path: PathBuf) -> Result<()> {
-    aside(move || model.load(digest, &path).map(drop).map_err(|why| anyhow!(why))).await
+async fn load(model: Arc<Model>, digest: Digest, path: PathBuf, standing: Standing) -> Result<()> {
+    aside(move || model.load(digest, &path, standing).map(drop).map_err(|why| anyhow!(why))).await
 }
 
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

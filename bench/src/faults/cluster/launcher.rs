@@ -8,22 +8,25 @@ use crate::rig::{Bucket, Disk, Folder};
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
 
+/// The sandbox's stores have no TLS, and are not on loopback.
+const PLAIN_STORES: &[&str] = &["--encrypted-network"];
+
 pub fn only_kafka(name: &str, mut options: Options) -> Result<Report> {
     let kafka = Kind::Kafka.shared(&options.dir)?;
     use_kafka(&mut options, &kafka);
-    Run::conduct(name, &options, use_every_store)
+    Run::conduct(name, &with_flags(options, PLAIN_STORES), use_every_store)
 }
 
 pub fn only_etcd(name: &str, mut options: Options) -> Result<Report> {
     let etcd = Kind::Etcd.shared(&options.dir)?;
     use_etcd(&mut options, &etcd);
-    Run::conduct(name, &options, use_every_store)
+    Run::conduct(name, &with_flags(options, PLAIN_STORES), use_every_store)
 }
 
 pub fn only_s3(name: &str, mut options: Options) -> Result<Report> {
     let bucket = Bucket::create(&*Kind::S3.shared(&options.dir)?)?;
     use_bucket(&mut options, &bucket);
-    Run::conduct(name, &options, |run| {
+    Run::conduct(name, &with_flags(options, PLAIN_STORES), |run| {
         use_every_store(run)?;
         ensure!(
             bucket.list()?.iter().any(|(key, _)| key.contains("/parts/")),

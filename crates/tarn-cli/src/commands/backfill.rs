@@ -122,6 +122,8 @@ pub fn run(options: Options) -> Result<()> {
     let command = || job.command("backfill-worker", &Given::default()).into_std();
     let style = ProgressStyle::with_template("{msg:24} {wide_bar} {percent:>3}%  {eta:>3} left")?;
     let display = Display { bar: ProgressBar::no_length().with_style(style), started: Instant::now() };
+    let scratch = super::scratch::Scratch::new(&std::env::temp_dir(), "tarn-backfill-")?;
+    tempfile::env::override_temp_dir(scratch.dir()).expect("a process runs one command");
     let outcome = block_in_place(|| tarn_backfill::run(&order, &command, &display));
     display.bar.finish_and_clear();
     report(&order, outcome?, display.started.elapsed())

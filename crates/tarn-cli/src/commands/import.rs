@@ -26,6 +26,12 @@ pub async fn run() -> Result<()> {
 fn answer(request: Request) -> Result<Vec<u8>> {
     Ok(match request {
         Request::Describe(url) => serde_json::to_vec(&tarn_savepoint::describe(&url)?)?,
-        Request::Import(order) => serde_json::to_vec(&tarn_savepoint::import(&order)?)?,
+        Request::Import(mut order) => {
+            // The folder is this process's alone, and an import that lost its power has left its files there.
+            let _ = std::fs::remove_dir_all(&order.dir);
+            let scratch = super::scratch::Scratch::new(&order.dir, "tarn-import-")?;
+            order.dir = scratch.dir().into();
+            serde_json::to_vec(&tarn_savepoint::import(&order)?)?
+        }
     })
 }

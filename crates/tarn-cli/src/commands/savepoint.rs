@@ -60,8 +60,12 @@ struct Session {
 pub async fn run(options: Options) -> Result<()> {
     // State is as private here as in the job's own folder.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-    let session =
-        Session { client: options.target.client()?, options, started: Instant::now(), scratch: Scratch::new()? };
+    let session = Session {
+        client: options.target.client()?,
+        options,
+        started: Instant::now(),
+        scratch: Scratch::new(&std::env::temp_dir(), "tarn-savepoint-")?,
+    };
     let draft = block_in_place(|| Draft::new(&session.options.destination))?;
     session.post::<Pinned>(PIN).await?;
     tokio::spawn(keep_pinning(session.client.clone().with_patience(PIN_PATIENCE), session.options.target.url.clone()));

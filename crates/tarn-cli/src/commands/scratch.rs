@@ -16,13 +16,13 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    pub fn new() -> Result<Scratch> {
-        let parent = env::temp_dir();
-        let dir = fs::create_dir_all(&parent).and_then(|()| tempfile::TempDir::with_prefix("tarn-savepoint-"));
+    /// Its name starts with `prefix`.
+    pub fn new(parent: &Path, prefix: &str) -> Result<Scratch> {
+        let dir = fs::create_dir_all(parent).and_then(|()| tempfile::TempDir::with_prefix_in(prefix, parent));
         let dir = dir.with_context(|| format!("cannot make a temporary folder in {}", parent.display()))?;
         let mut command = Command::new(env::current_exe()?);
         // A terminal interrupts a whole process group.
-        command.arg("remove-after-input").arg(dir.path()).stdin(Stdio::piped()).process_group(0);
+        command.arg("remove-after-input").arg(dir.path()).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
         let remover = command.spawn().context("cannot start the process that removes the temporary folder")?;
         Ok(Scratch { dir: dir.keep(), remover })
     }
@@ -43,5 +43,15 @@ pub fn remove_after_input(dir: &Path) -> Result<()> {
     // A service manager terminates all of a service's processes at once.
     let _ignored = signal(SignalKind::terminate())?;
     io::copy(&mut io::stdin(), &mut io::sink())?;
-    fs::remove_dir_all(dir).with_context(|| format!("cannot remove {}, which may have a job's state", dir.display()))
+    loop {
+        match fs::remove_dir_all(dir) {
+            // A backfill's workers outlive their command for a moment.
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            outcome => {
+                return outcome
+                    .with_context(|| format!("cannot remove {}, which may have a job's state", dir.display()));
+            }
+        }
+    }
 }

@@ -143,7 +143,7 @@ fn overload_is_429_and_a_nearly_full_disk_is_503() {
 #[test]
 fn with_kafka_the_streams_are_said_to_be_there() {
     let dir = TempDir::new().unwrap();
-    let launcher = Launcher::start(&dir, "--kafka broker:9092");
+    let launcher = Launcher::start(&dir, "--kafka broker:9092 --encrypted-network");
     for line in ["GET /streams", "GET /streams/out/messages", POST] {
         assert_problem(launcher.request(line, &[LINES], b""), 404, "Kafka topics in, out at broker:9092");
     }

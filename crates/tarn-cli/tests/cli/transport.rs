@@ -55,3 +55,13 @@ async fn only_a_caller_that_sends_plain_text_is_said_to_lack_tls() {
         assert_eq!(complaint.contains("--tls"), !sent.is_empty(), "{complaint}");
     }
 }
+
+#[tokio::test]
+async fn a_callers_handshake_is_not_the_work_of_the_thread_that_accepts() {
+    let (transport, dialed, accepted) = dialed().await;
+    let mut accepting = std::pin::pin!(transport.as_server(accepted));
+    assert!(futures::poll!(&mut accepting).is_pending());
+    // This needs the server's signature, and nothing polls the server meanwhile.
+    let _client = transport.as_client(dialed).await.unwrap();
+    accepting.await.unwrap();
+}

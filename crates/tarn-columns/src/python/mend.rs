@@ -9,6 +9,9 @@ use crate::types::Type;
 use rmpv::Value;
 use tarn_plan::python_values::*;
 
+/// How `_layouts.py` labels the value of a `cached_property`.
+const CACHED: &[u8] = b"<cached in ";
+
 impl Hint {
     /// Restores a value that was exported from `original`, which need not fit the hint.
     pub fn mend(&self, plain: &mut &[u8], original: &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
@@ -74,7 +77,7 @@ impl Hint {
                 for ((name, hint), part) in fields.iter().zip(&parts) {
                     hint.mend_field(plain, part, out).map_err(|it| it.within(name))?;
                 }
-                out.extend(parts[fields.len()..].concat());
+                parts[fields.len()..].iter().for_each(|others| put_without_cached(others, out));
             }
             Hint::Wrapper(_, inner) => {
                 out.extend(own_head);
@@ -107,6 +110,14 @@ impl Hint {
     fn former<'a>(&self, stored: &'a [u8], label: &[u8]) -> Former<'a> {
         Former { stored, exported: self.exported(label).expect("the whole has been exported") }
     }
+}
+
+/// Copies a part of an object that has been edited. What that has cached may have come from its former fields.
+fn put_without_cached(part: &[u8], out: &mut Vec<u8>) {
+    let Some((Head { tag: DICT, .. }, parts)) = split(part) else { return out.extend(part) };
+    let is_cached =
+        |label: &[u8]| split(label).is_some_and(|(head, _)| head.tag == TEXT && head.bytes.starts_with(CACHED));
+    put_dict(parts.chunks(2).filter(|entry| !is_cached(entry[0])).map(<[_]>::concat).collect(), false, out);
 }
 
 fn head_of<'a>(value: &'a [u8], parts: &[&[u8]]) -> &'a [u8] {
@@ -146,7 +157,11 @@ fn mend_json(new: &Value, original: &[u8], out: &mut Vec<u8>) -> Result<(), Misf
                 )));
             }
             out.extend(head_of(original, &parts));
-            items.iter().zip(parts).try_for_each(|(item, part)| mend_json(item, part, out))?;
+            for (item, part) in items.iter().zip(parts) {
+                let mut mended = Vec::new();
+                mend_json(item, part, &mut mended)?;
+                put_without_cached(&mended, out);
+            }
         }
         (Value::Map(new), Some((Head { tag: DICT, .. }, parts))) => {
             let (keys, entries) = (parts.iter().step_by(2), Vec::from_iter(parts.chunks(2).map(<[_]>::concat)));

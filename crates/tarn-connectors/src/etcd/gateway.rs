@@ -62,6 +62,11 @@ impl Access {
         });
         Access { authorities: path("CACERT"), identity: path("CERT").zip(path("KEY")), user, workers }
     }
+
+    /// That of an endpoint which names none.
+    pub fn scheme(&self) -> &'static str {
+        if self.authorities.is_some() || self.identity.is_some() { "https" } else { "http" }
+    }
 }
 
 /// Whether a call that failed may be made again, at the next member.
@@ -99,7 +104,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(endpoints: &str, access: Access) -> Result<Gateway> {
-        let scheme = if access.authorities.is_some() || access.identity.is_some() { "https" } else { "http" };
+        let scheme = access.scheme();
         let members =
             endpoints.split(',').map(|endpoint| member_url(endpoint.trim(), scheme)).collect::<Result<Vec<_>>>()?;
         let is_plain = members.iter().all(|member| member.scheme() == "http");

@@ -13,6 +13,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::task::Poll;
 use std::time::{Duration, Instant};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Statement, Transaction};
 
 /// There is one for each set of fields that records have had.
@@ -32,6 +33,8 @@ pub(super) struct Inserts {
     job_name: String,
     /// Whether a record that is refused goes to `tarn_refused`. Otherwise it fails the job.
     sets_aside: bool,
+    /// See [`WithTables::requested`](super::WithTables::requested).
+    is_requested: bool,
     statements: HashMap<Vec<String>, Statement>,
     /// It starts at one, since the last writer may have been given up for a statement that was too large.
     rows_at_once: usize,
@@ -46,9 +49,18 @@ pub(super) enum Fate {
 }
 
 impl Inserts {
-    pub fn new(target: Target, parents: Parents, job_name: &str, sets_aside: bool) -> Inserts {
+    pub fn new(target: Target, parents: Parents, job_name: &str, sets_aside: bool, is_requested: bool) -> Inserts {
         let job_name = job_name.to_owned();
-        Inserts { target, parents, job_name, sets_aside, statements: HashMap::new(), rows_at_once: 1, refusals: 0 }
+        Inserts {
+            target,
+            parents,
+            job_name,
+            sets_aside,
+            is_requested,
+            statements: HashMap::new(),
+            rows_at_once: 1,
+            refusals: 0,
+        }
     }
 
     /// Writes the records in order, and gives their fates. If it `sifts`, it finds those that are refused, and may end before
@@ -172,8 +184,14 @@ impl Inserts {
             if self.statements.len() >= STATEMENTS_MAX {
                 self.statements.clear();
             }
-            // No record's values are to blame for a statement that cannot be prepared.
-            let insert = statement(within.prepare(&self.target.insert(fields)?)).await.map_err(Error::from)?;
+            let text = self.target.insert(fields, self.is_requested)?;
+            // No record's values are to blame for a statement that cannot be prepared, but a caller's field may be.
+            let insert = match statement(async { Ok(within.prepare(&text).await) }).await? {
+                Err(error) if self.is_requested && error.code() == Some(&SqlState::GENERATED_ALWAYS) => {
+                    return Err(error.into());
+                }
+                outcome => outcome.map_err(Error::from)?,
+            };
             self.statements.insert(fields.to_vec(), insert);
         }
         let (batching, began) = (self.target.batching, Instant::now());

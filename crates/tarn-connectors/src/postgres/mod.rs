@@ -8,6 +8,7 @@ mod claim;
 mod failure;
 mod hosts;
 mod inserts;
+mod integers;
 mod parents;
 mod password;
 mod races;
@@ -22,10 +23,11 @@ mod values;
 pub use crate::Table;
 pub use claim::Claims;
 pub use server::Server;
+pub use url::hosts_without_tls;
 
 use crate::{JobIdentity, Limits, Opener, Output, Position, Result, Writer};
 use async_trait::async_trait;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tarn_protocol::{Epoch, Role, TaskId};
 use tokio::sync::Notify;
@@ -44,6 +46,8 @@ pub struct WithTables {
     pub tables: BTreeMap<TaskId, Table>,
     /// Whether a row that its table refuses goes to `tarn_refused`. Otherwise it stops the job.
     pub sets_aside: bool,
+    /// The tasks that an endpoint's requests reach. Callers may name their records' fields, and none may stop the job.
+    pub requested: BTreeSet<TaskId>,
     /// Where every other task commits.
     pub streams: Arc<dyn Output>,
 }

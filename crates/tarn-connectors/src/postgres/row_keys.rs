@@ -3,7 +3,7 @@
 use super::failure::Failure;
 use super::rows::{Record, Target, malformed};
 use super::server::statement;
-use super::values::array_of;
+use super::values::{array_of, field_for};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use tokio_postgres::types::Type;
@@ -26,7 +26,7 @@ impl RowKeys {
         key: &[String],
         records: &[Record<'_>],
     ) -> Result<Vec<RowKey>, Failure> {
-        let given = records.iter().map(|record| as_given(record.json, key)).collect::<Result<Vec<_>, _>>()?;
+        let given = records.iter().map(|record| as_given(record.json, target, key)).collect::<Result<Vec<_>, _>>()?;
         let types = Vec::from_iter(key.iter().map(|column| target.type_of(column)));
         if given.iter().flatten().all(|values| values.iter().zip(&types).all(|(json, it)| is_plain(json, *it))) {
             return Ok(given);
@@ -35,7 +35,7 @@ impl RowKeys {
             Some(spelling) => spelling,
             None => self.spelling.insert(statement(within.prepare(&target.spelling(key))).await?),
         };
-        let json = array_of(&Vec::from_iter(records.iter().map(|it| it.json)), &target.columns, false)
+        let json = array_of(&Vec::from_iter(records.iter().map(|it| it.json)), &target.columns, true)
             .map_err(|_| malformed())?;
         let rows = statement(within.query(spelling, &[&json])).await?;
         let values = rows.iter().map(|row| row.get::<_, Vec<Option<&str>>>(0));
@@ -43,9 +43,11 @@ impl RowKeys {
     }
 }
 
-fn as_given(record: &str, key: &[String]) -> Result<RowKey, Failure> {
+fn as_given(record: &str, target: &Target, key: &[String]) -> Result<RowKey, Failure> {
     let row: BTreeMap<String, &RawValue> = serde_json::from_str(record).map_err(|_| malformed())?;
-    Ok(key.iter().map(|column| row.get(column).map(|it| it.get().to_owned()).filter(|it| it != "null")).collect())
+    let value_of =
+        |column: &String| row.get(column).or_else(|| row.get(field_for(column, row.keys(), &target.columns)?));
+    Ok(key.iter().map(|column| value_of(column).map(|it| it.get().to_owned()).filter(|it| it != "null")).collect())
 }
 
 /// Whether the server would surely spell it the same, and so need not be asked.

@@ -127,7 +127,8 @@ impl Target {
             for Written { stream, message } in rows {
                 let mut row: BTreeMap<String, &RawValue> = serde_json::from_slice(message.value)?;
                 let sorted: BTreeMap<String, &RawValue> = serde_json::from_slice(message.key.unwrap_or(b"{}"))?;
-                row.extend(sorted.into_iter().filter(|(column, _)| key.contains(column)));
+                let fields = key.iter().filter_map(|column| values::field_for(column, sorted.keys(), &self.columns));
+                row.extend(fields.map(|field| (field.clone(), sorted[field])));
                 let value = &serde_json::to_vec(&row)?;
                 Written { stream, message: Message { key: None, value, ..message } }.append(&mut rewritten);
             }
@@ -137,21 +138,26 @@ impl Target {
     }
 
     /// The statement that writes a JSON array of objects with these `fields`. Other columns get their defaults.
-    pub fn insert(&self, fields: &[String]) -> Result<String, Failure> {
+    /// If they `are_callers`, and not chosen by the job's code, it is the record's fault that one has no column.
+    pub fn insert(&self, fields: &[String], are_callers: bool) -> Result<String, Failure> {
         let table = &self.name;
         // The server would shorten a long name to a column's, and then find no value under that.
         let column_for = |field: &String| {
-            let missing = || Error::fatal(format!("table {table} has no column {field:?}; add it, and start again"));
+            let missing = || match format!("table {table} has no column {field:?}") {
+                why if are_callers => Failure::of_record(why),
+                why => Error::fatal(format!("{why}; add it, and start again")).into(),
+            };
             values::column_for(field, fields.iter(), &self.columns).map(|it| it.name().to_owned()).ok_or_else(missing)
         };
-        let (given, fields) = (fields, &fields.iter().map(column_for).collect::<Result<Vec<_>>>()?);
+        let fields = &fields.iter().map(column_for).collect::<Result<Vec<_>, _>>()?;
         let (columns, values) = (listed("", fields), listed("made.", fields));
         let names = Vec::from_iter(self.columns.iter().map(|column| column.name().to_owned()));
         let rows = self.rows();
         let Some(key) = &self.upsert_key else {
-            return Ok(format!("INSERT INTO {table} ({columns}) SELECT {values} FROM {rows} ORDER BY given.place"));
+            let columns = if fields.is_empty() { columns } else { format!("({columns})") };
+            return Ok(format!("INSERT INTO {table} {columns} SELECT {values} FROM {rows} ORDER BY given.place"));
         };
-        if let Some(absent) = key.iter().find(|column| !given.contains(column)) {
+        if let Some(absent) = key.iter().find(|column| !fields.contains(column)) {
             return Err(Failure::of_record(format!(
                 "a record for {table} has no field {absent:?}, which is in its key"
             )));

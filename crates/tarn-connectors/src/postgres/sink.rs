@@ -107,7 +107,13 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
         advance,
         guard,
         batching,
-        inserts: Inserts::new(target, parents, &output.job.name, output.sets_aside),
+        inserts: Inserts::new(
+            target,
+            parents,
+            &output.job.name,
+            output.sets_aside,
+            output.requested.contains(&role.task),
+        ),
         notes: Notes::new(instance, output.generation, role.task, output.fellows_of(&role.task)),
         refused_in_a_row: 0,
     };

@@ -118,6 +118,22 @@ impl Url {
     }
 }
 
+/// The hosts that a connection string might reach over a network without TLS. One that cannot be read reaches none.
+pub fn hosts_without_tls(text: &str) -> Vec<String> {
+    let url = Url::parse(text, |it| std::env::var(it).ok()).ok();
+    let Some(Url { config, .. }) = url.filter(|it| it.config.get_ssl_mode() != SslMode::Require) else {
+        return Vec::new();
+    };
+    match config.get_hostaddrs() {
+        [] => config
+            .get_hosts()
+            .iter()
+            .filter_map(|it| if let Host::Tcp(name) = it { Some(name.clone()) } else { None })
+            .collect(),
+        addresses => addresses.iter().map(ToString::to_string).collect(),
+    }
+}
+
 /// What comes before the parameters, what is between them, and those. A password may have a question mark in it, and a
 /// parameter an at sign, as in `postgres://db/sales?user=me@corp`.
 fn split_url(url: &str) -> (&str, &str, Vec<Parameter<'_>>) {

@@ -1,9 +1,10 @@
 //! The values that the server would change without a word, if it were given them as they are.
 //!
 //! It fills a `bytea` with the text of whatever JSON it gets, drops the fields that a composite type lacks, takes each list
-//! in a list for a dimension, cuts a `name` short, and guesses at [times](super::times).
+//! in a list for a dimension, cuts a `name` short, and guesses at [times](super::times). And it would refuse 250.0 as an
+//! integer, though its own `INSERT` rounds that.
 
-use super::times;
+use super::{integers, times};
 use serde_json::value::{RawValue, to_raw_value};
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -16,11 +17,17 @@ const UNSIGNED: [Type; 3] = [Type::OID, Type::XID, Type::CID];
 /// A JSON array of these `records`, fit for a table with these `columns`, or why one of them cannot be made so.
 /// `are_respelt` says that some of their fields are not spelt as their columns are.
 pub(super) fn array_of(records: &[&str], columns: &[Field], are_respelt: bool) -> Result<String, String> {
-    if !are_respelt && !columns.iter().any(|column| needs_care(column.type_())) {
-        return Ok(format!("[{}]", records.join(",")));
+    let all_need_care = are_respelt || columns.iter().any(|column| needs_care(column.type_()));
+    let has_integers = columns.iter().any(|column| integers::TYPES.contains(without_domains(column.type_())));
+    let mut array = String::from("[");
+    for (index, record) in records.iter().enumerate() {
+        array.extend((index > 0).then_some(','));
+        match all_need_care || has_integers && integers::may_need_rounding(record) {
+            true => array.push_str(fit_object(record, columns)?.get()),
+            false => array.push_str(record),
+        }
     }
-    let fitted = records.iter().map(|record| fit_object(record, columns)).collect::<Result<Vec<_>, _>>()?;
-    Ok(raw(&fitted).get().to_owned())
+    Ok(array + "]")
 }
 
 /// The column for one of a record's `fields`. The server has lowered the name of one that was declared without quotes.
@@ -32,6 +39,16 @@ pub(super) fn column_for<'a, 'c>(
     let named = |name: &str| columns.iter().find(|column| column.name() == name);
     let is_alone = || fields.filter(|it| it.eq_ignore_ascii_case(field)).count() == 1;
     named(field).or_else(|| named(&field.to_ascii_lowercase()).filter(|_| is_alone()))
+}
+
+/// Which of a record's `fields` fills this `column`.
+pub(super) fn field_for<'a>(
+    column: &str,
+    fields: impl Iterator<Item = &'a String> + Clone,
+    columns: &[Field],
+) -> Option<&'a String> {
+    let fills = |field: &&String| column_for(field, fields.clone(), columns).is_some_and(|it| it.name() == column);
+    fields.clone().filter(|field| field.eq_ignore_ascii_case(column)).find(fills)
 }
 
 fn needs_care(wanted: &Type) -> bool {
@@ -64,6 +81,9 @@ fn fit_object(object: &str, columns: &[Field]) -> Result<Box<RawValue>, String> 
 fn fit(value: &RawValue, wanted: &Type) -> Result<Box<RawValue>, String> {
     let (json, wanted) = (value.get(), without_domains(wanted));
     match wanted.kind() {
+        _ if integers::TYPES.contains(wanted) => {
+            Ok(integers::rounded(json).map_or_else(|| value.to_owned(), |it| raw(&it)))
+        }
         _ if json == "null" || !needs_care(wanted) => Ok(value.to_owned()),
         Kind::Composite(fields) if json.starts_with('{') => fit_object(json, fields),
         Kind::Array(inner) if json.starts_with('[') => fit_list(json, without_domains(inner)),

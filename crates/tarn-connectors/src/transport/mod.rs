@@ -3,6 +3,7 @@
 //! Processes come and go at any address, so a certificate proves only that its holder belongs to the job: it is signed
 //! by the job's authority and bears [`CERTIFIED_NAME`]. The greeting then says which process it is.
 
+mod aside;
 mod handed_over;
 mod https;
 pub mod listener;
@@ -116,7 +117,7 @@ impl Transport {
             Protection::OwnUser if let Some(user) = users::foreign_caller(&tcp)? => return Err(foreign(user)),
             Protection::OwnUser | Protection::None => return Ok(Socket::Plain(tcp)),
         };
-        let stream = handshake(acceptor.accept(tcp)).await.map_err(of_caller)?;
+        let stream = handshake(aside::run(acceptor.accept(tcp))).await.map_err(of_caller)?;
         // rustls checks a server's name, but not a client's, and the authority may sign for other things too.
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         shown.ok_or(rustls::Error::NoCertificatesPresented).and_then(check_name).map_err(refused)?;

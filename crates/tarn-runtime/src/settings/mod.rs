@@ -6,6 +6,7 @@
 
 mod given;
 mod machine;
+mod plain_stores;
 mod security;
 mod start;
 mod values;
@@ -376,7 +377,7 @@ impl Settings {
         imports.chain(&self.start.from).chain(&self.checkpoints).try_for_each(|it| tarn_state::check_address(it))?;
         security::check_no_password("etcd", &self.etcd.join(","), "docs/etcd.md says how to log in")?;
         check_kafka(self.kafka.as_deref().unwrap_or_default(), &self.kafka_options)?;
-        Ok(())
+        plain_stores::check(self)
     }
 }
 

@@ -5,7 +5,7 @@ use crate::job::{Instance, Job};
 use crate::settings::Settings;
 use anyhow::Result;
 use tarn_connectors::JobIdentity;
-use tarn_plan::program::Plan;
+use tarn_plan::program::{Plan, Program};
 use tarn_protocol::Epoch;
 
 pub(super) fn check(_: &Settings, plan: &Plan) -> Result<()> {
@@ -18,7 +18,7 @@ pub(super) fn add(
     plan: &Plan,
     _: JobIdentity,
     _: Epoch,
-    _: bool,
+    _: &dyn Program,
 ) -> Result<Stores> {
     check(settings, plan).map(|()| stores)
 }

@@ -4,12 +4,12 @@ use super::{Claims, Greeter, Stores};
 use crate::job::{Instance, Job};
 use crate::settings::Settings;
 use anyhow::{Context, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tarn_connectors::postgres::{self, Server, WithTables};
 use tarn_connectors::{Error, JobIdentity, Table};
-use tarn_plan::program::Plan;
-use tarn_protocol::{Epoch, TaskId};
+use tarn_plan::program::{Plan, Program};
+use tarn_protocol::{Epoch, TaskId, VertexId};
 
 pub(super) fn check(settings: &Settings, plan: &Plan) -> Result<()> {
     postgres_server(settings, plan).map(drop)
@@ -21,14 +21,29 @@ pub(super) fn add(
     plan: &Plan,
     job: JobIdentity,
     generation: Epoch,
-    sets_aside: bool,
+    program: &dyn Program,
 ) -> Result<Stores> {
     let Some(server) = postgres_server(settings, plan)? else { return Ok(stores) };
     let claims =
         Claims { tables: Some(Arc::new(postgres::Claims::new(server.clone(), job.instance))), ..stores.claims };
     let (sinks, tables) = (tasks_by_sink(plan), tables_by_task(plan));
-    let output = Arc::new(WithTables { server, job, generation, sinks, tables, sets_aside, streams: stores.output });
+    let (sets_aside, requested) = (program.has_dead_letters(), requested_tasks(plan, program));
+    let output =
+        Arc::new(WithTables { server, job, generation, sinks, tables, sets_aside, requested, streams: stores.output });
     Ok(Stores { output, claims, ..stores })
+}
+
+/// Those that an endpoint's requests reach.
+fn requested_tasks(plan: &Plan, program: &dyn Program) -> BTreeSet<TaskId> {
+    let (topology, endpoints, mut reached) = (plan.topology(), program.endpoints(), BTreeSet::new());
+    // Each vertex comes after its upstreams.
+    for (index, (vertex, planned)) in topology.vertices().iter().zip(&plan.vertices).enumerate() {
+        let is_endpoint = endpoints.iter().any(|it| planned.source.as_ref() == Some(&it.requests));
+        if is_endpoint || vertex.upstreams.iter().any(|upstream| reached.contains(upstream)) {
+            reached.insert(VertexId(index));
+        }
+    }
+    reached.into_iter().flat_map(|vertex| topology.tasks_of(vertex)).collect()
 }
 
 fn tasks_by_sink(plan: &Plan) -> Vec<Vec<TaskId>> {
@@ -48,7 +63,8 @@ pub(crate) async fn rehearse_claim(job: &Job, instance: &Instance) -> tarn_conne
     let (tables, sets_aside) = (tables_by_task(&job.plan), job.program.has_dead_letters());
     let (generation, sinks) = (instance.generation, tasks_by_sink(&job.plan));
     let (job, streams) = (job.store_identity(instance.id), instance.stores.output.clone());
-    WithTables { server, job, generation, sinks, tables, sets_aside, streams }.rehearse_claim().await
+    let requested = BTreeSet::new();
+    WithTables { server, job, generation, sinks, tables, sets_aside, requested, streams }.rehearse_claim().await
 }
 
 /// Whether this instance of the job has written to the server.

@@ -36,8 +36,6 @@ pub fn is_outage(error: &anyhow::Error) -> bool {
 ///
 /// After a failure the stopping point may exist in part, which does no harm while no record names it.
 pub fn import(order: &Import) -> Result<Vec<Rows>> {
-    // The folder is this process's alone, and an import that was killed has left its files there.
-    let _ = std::fs::remove_dir_all(&order.dir);
     let workspace = Workspace::new(&order.dir, order.memory_bytes)?;
     let description: Description = serde_json::from_value(order.state.clone())?;
     let open = |url| Place::new(url).and_then(|place| Ok((Manifest::read(&place)?, place)));

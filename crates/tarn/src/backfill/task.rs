@@ -128,6 +128,9 @@ impl BackfillTask {
         }
         self.moment = *end;
         self.sent.fill(Moment::default());
+        if is_last {
+            self.stages.check_at_end()?;
+        }
         let frames = self.consumers.iter().zip(&mut self.frames).filter(|(_, entries)| !entries.is_empty());
         Ok(Made {
             frames: frames.map(|(consumer, entries)| (*consumer, std::mem::take(entries).into())).collect(),

@@ -9,7 +9,7 @@ use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tarn_plan::models::{self, Digest, Loaded, Loader};
+use tarn_plan::models::{self, Digest, Loaded, Loader, Standing};
 
 /// A trained model, a list, or anything else that is loaded from one file. See [`Job::model`].
 pub struct Model<T> {
@@ -59,7 +59,7 @@ impl Job {
         path: impl Into<PathBuf>,
         load: impl Fn(&Path) -> Result<T, Error> + Send + Sync + 'static,
     ) -> Result<Model<T>, Error> {
-        Model::new(name, path.into(), load).inspect(|model| self.add_model(model))
+        Model::new(name, path.into(), move |path, _| load(path)).inspect(|model| self.add_model(model))
     }
 
     /// For an [interpreter](crate::interpreter), whose models are made before its job.
@@ -76,12 +76,12 @@ impl Job {
 }
 
 impl<T: Send + Sync + 'static> Model<T> {
-    /// See [`Job::add_model`].
+    /// See [`Job::add_model`]. `load` is also told whether the file is a [candidate](Standing::Candidate).
     #[doc(hidden)]
     pub fn new(
         name: &str,
         path: PathBuf,
-        load: impl Fn(&Path) -> Result<T, Error> + Send + Sync + 'static,
+        load: impl Fn(&Path, bool) -> Result<T, Error> + Send + Sync + 'static,
     ) -> Result<Model<T>, Error> {
         let is_plain = |letter: char| letter.is_alphanumeric() || "-_".contains(letter);
         if !(1..=100).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -92,10 +92,12 @@ impl<T: Send + Sync + 'static> Model<T> {
         let remedy = if path.is_dir() { "a model with a name is one file" } else { "put it on every machine" };
         let own = Digest::of_file(&path)
             .map_err(|error| format!("model {name:?} cannot be read from {} ({error}); {remedy}", path.display()))?;
-        let loader: Loader = Box::new(move |path| match catch_unwind(AssertUnwindSafe(|| load(path))) {
-            Ok(Ok(value)) => Ok(Box::new(value)),
-            Ok(Err(error)) => Err(error.to_string()),
-            Err(panic) => Err(format!("its loader panicked: {}", panic_message(&*panic))),
+        let loader: Loader = Box::new(move |path, standing| {
+            match catch_unwind(AssertUnwindSafe(|| load(path, standing == Standing::Candidate))) {
+                Ok(Ok(value)) => Ok(Box::new(value)),
+                Ok(Err(error)) => Err(error.to_string()),
+                Err(panic) => Err(format!("its loader panicked: {}", panic_message(&*panic))),
+            }
         });
         Ok(Model { shared: Arc::new(models::Model::new(name, path, own, loader)), value_type: PhantomData })
     }

@@ -116,6 +116,11 @@ pub(crate) trait Operator {
         unreachable!("only a stage that keeps state is edited")
     }
 
+    /// Fails if it still holds records that are owed to its output, when a backfill ends with no live job after it.
+    fn check_at_end(&self, _stage: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Gives a key what the stage's [editor](crate::task::editing::Editor) has read.
     fn set(&mut self, _it: &mut Editing<'_>, _key: &[u8], _setting: &Setting) -> Result<()> {
         unreachable!("its editor has nothing to set")

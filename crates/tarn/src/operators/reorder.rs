@@ -11,6 +11,7 @@ mod holds;
 mod line;
 mod long_waits;
 mod spares;
+mod stranded;
 
 use super::losses::{Losses, Overdue};
 use super::values::Slot;
@@ -33,6 +34,7 @@ use long_waits::LongWaits;
 use spares::Spares;
 use std::rc::Rc;
 use std::sync::Arc;
+use stranded::Stranded;
 use tarn_state::{Row, Spot, State};
 
 /// Once this much has joined the decoded lines, they go back to their rows, where the memory budget counts them.
@@ -68,6 +70,7 @@ struct Lines<T> {
     keeper: Keeper<T>,
     buffer: Vec<u8>,
     spares: Spares,
+    stranded: Stranded,
 }
 
 /// Rows that are named like those of a collection, so that they follow their key when the job is reshaped.
@@ -86,10 +89,20 @@ impl<T: Data, F> Reorder<T, F> {
     /// `id` is what notices call it.
     pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, wiring: &Wiring<'_>, id: usize) -> Self {
         let (graph, long_waits) = (wiring.graph, LongWaits::new(wiring));
-        let ((slot, shelves, decoded, decoded_bytes, buffer, spares), losses) =
-            (Default::default(), Losses::new(graph, id));
-        let lines =
-            Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer, spares };
+        let ((slot, shelves, decoded, decoded_bytes, buffer, spares), losses, stranded) =
+            (Default::default(), Losses::new(graph, id), Stranded::new(graph));
+        let lines = Lines {
+            first,
+            slot,
+            shelves,
+            losses,
+            decoded,
+            decoded_bytes,
+            keeper: Keeper::new(),
+            buffer,
+            spares,
+            stranded,
+        };
         let (holds, is_holding) = (Holds::default(), graph.feeds_watermark_reader(id));
         Reorder { output, number_of, lines, holds, is_holding, released: Vec::new(), freed: Vec::new(), long_waits }
     }
@@ -210,6 +223,10 @@ impl<T: Data, F> Operator for Reorder<T, F> {
         self.lines.losses.cut(state, holds)
     }
 
+    fn check_at_end(&self, stage: &str) -> Result<()> {
+        self.lines.stranded.check(|key| self.long_waits.speller.name(stage, key))
+    }
+
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
         Slot::check_record::<Line<T>>(value)
     }
@@ -310,6 +327,7 @@ impl<T: Data> Lines<T> {
 
     #[inline]
     fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line) -> Result<()> {
+        self.stranded.note(key, &line);
         if !line.is_waiting() {
             rows.put(row, self.shelves.slot, (line.next > 0).then_some(&Line::empty(line.next)));
             self.spares.keep_line(line.waiting);

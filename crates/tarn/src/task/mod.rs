@@ -229,6 +229,14 @@ impl Task {
         self.source.as_ref().expect("only a source has a boundary").borrow_mut().set_boundary(boundary);
     }
 
+    /// See [`Operator::check_at_end`].
+    pub fn check_at_end(&self) -> Result<(), Failure> {
+        let check = |Member { label, operator, .. }: &Member| {
+            blame(label.stage(), || operator.borrow().check_at_end(label.stage()))
+        };
+        self.members.iter().try_for_each(check)
+    }
+
     /// When the first of its event-time timers is due that a watermark of `time_us` does not reach.
     pub fn event_timer_after(&self, time_us: u64) -> Option<u64> {
         self.operators().filter_map(|it| it.next_event_timer_us()).filter(|due_us| *due_us > time_us).min()

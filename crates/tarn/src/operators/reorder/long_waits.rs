@@ -13,8 +13,23 @@ const LONG_US: u64 = 40_000_000;
 /// It watches one waiting record at a time.
 pub(super) struct LongWaits {
     watched: Option<Watched>,
+    pub speller: Speller,
+}
+
+pub(super) struct Speller {
     spell_key: Option<SpellKey>,
     interpreter: Option<Arc<dyn Interpreter>>,
+}
+
+impl Speller {
+    /// What a message calls this key.
+    pub fn name(&self, stage: &str, key: &[u8]) -> String {
+        let spell = || match &self.interpreter {
+            Some(interpreter) => Some(spell_interpreted(&**interpreter, Some(stage), key)),
+            None => self.spell_key?(key),
+        };
+        catch(|| Ok(spell())).ok().flatten().map_or("a key".to_owned(), |key| format!("key {key}"))
+    }
 }
 
 struct Watched {
@@ -27,7 +42,7 @@ struct Watched {
 impl LongWaits {
     pub fn new(wiring: &Wiring<'_>) -> LongWaits {
         let spell_key = wiring.graph.vertices[wiring.setting.vertex.0].spell_key;
-        LongWaits { watched: None, spell_key, interpreter: wiring.graph.interpreter.clone() }
+        LongWaits { watched: None, speller: Speller { spell_key, interpreter: wiring.graph.interpreter.clone() } }
     }
 
     #[inline]
@@ -51,12 +66,7 @@ impl LongWaits {
         if turn >= *number {
             self.watched = None;
         } else if step.input.clock_us >= *long_at_us && warning.is_none() {
-            let spell = || {
-                self.interpreter
-                    .as_ref()
-                    .map_or_else(|| self.spell_key?(key), |it| Some(spell_interpreted(&**it, Some(step.stage()), key)))
-            };
-            let key = catch(|| Ok(spell())).ok().flatten().map_or("a key".to_owned(), |key| format!("key {key}"));
+            let key = self.speller.name(step.stage(), key);
             *warning = Some(tarn_connectors::retry::warn_while_kept(format!(
                 "has kept number {number} of {key} waiting in stage \"{}\" for over {} s, since it is the turn of number \
                  {turn}. If that will never come, give the key its next number with `tarn state set`",

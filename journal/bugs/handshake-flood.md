@@ -1,0 +1,1 @@
+# handshake-flood: strangers' TLS handshakes ran on the thread that issues ticks
