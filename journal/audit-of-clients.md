@@ -19,7 +19,7 @@ Each showed at least twice, and not without its trigger. The first came with the
 
 ## Leads
 
-- `pg_cancel_backend` on a commit that waits for its standby makes the server confirm it with only a warning, which Tarn ignores. After a failover to that standby, the job stopped for lost transactions. That was run once.
+- `pg_cancel_backend` on a commit that waits for its standby makes the server confirm it with only a warning, which Tarn ignored. After a failover to that standby, the job stopped for lost transactions. That was run once, and [has been mended](bugs/clients-810-a-cancelled-wait-for-the-standby.md).
 - By reading the code, clients-801 can last, if a snapshot has brought a column that no change has, and Kafka Connect then repeats an older change but not the snapshot.
 - By reading the code, an export's row has another digest than a snapshot's. So an incremental snapshot after a backfill may move commits as in clients-802.
 - A NaN in a `float8` from Debezium cannot be read as a Python `float`, nor a `numeric(10, 3)` of 5 as an `int`.

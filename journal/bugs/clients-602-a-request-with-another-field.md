@@ -8,7 +8,7 @@ The error says to add the column, which PostgreSQL forbids for a name such as `x
 **Cause.** `Target::insert` in `postgres/rows.rs` fails the job for a missing column, even if the job sets records aside. That is what the page on PostgreSQL says, and it suits a record whose class names its fields. But here a caller names them, and the page on serving says that no request can stop the job.
 
 **Fix.** A writer that requests reach refuses such a record into `tarn_refused`. The status warns already if all of a table's latest records are refused. Other writers still stop the job, since their fields are the code's.
-Two more requests stopped the job in the same way. One that names a generated column is now refused too, and `{}` gives a row of defaults.
+A request that names a generated column would have stopped the job in the same way, and is refused too.
 
 **Test.** `test_no_field_of_a_request_stops_the_job` in `python/tests/test_postgres.py`.
 

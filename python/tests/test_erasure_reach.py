@@ -106,7 +106,8 @@ def test_an_interrupted_savepoint_leaves_no_temporary_folder(tmp_path: Path, end
 def test_a_backfill_that_is_killed_before_its_workers_run_leaves_no_temporary_folder(tmp_path: Path) -> None:
     (scratch := tmp_path / "scratch").mkdir()
     # This stands for a job that is slow to start. It ends with the command.
-    words = [f"{PROGRAMS}/tarn", "backfill", "--input=in=rows", "--output=out=out", "--", "sh", "-c", "touch started; exec cat"]
+    job = ["sh", "-c", "touch started; exec cat"]
+    words = [f"{PROGRAMS}/tarn", "backfill", "--input=in=rows", "--output=out=out", "--", *job]
     with subprocess.Popen(words, cwd=tmp_path, env=os.environ | {"TMPDIR": str(scratch)}) as command:
         try:
             wait_for((tmp_path / "started").exists)

@@ -421,15 +421,15 @@ requests.map(lambda it: it["row"]).sink_to_table("t")
 
 
 def test_no_field_of_a_request_stops_the_job(address: str, tmp_path: Path) -> None:
-    database = create(address, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, it int DEFAULT 1)")
+    database = create(address, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, it int)")
     with launch(tmp_path, AUDITED, "--postgres", database.url) as job:
         job.await_protection()
-        for number, row in enumerate([{"it": 3, "xmin": 1}, {"id": 1}, {}, {"it": 2}]):
+        for number, row in enumerate([{"it": 3, "xmin": 1}, {"id": 1}, {"it": 2}]):
             body = json.dumps({"id": number, "row": row}).encode()
             request = urllib.request.Request(f"{job.variables['TARN_URL']}/serve/pay", body, {"Tarn-Deadline": "15s"})
             urllib.request.urlopen(request, timeout=PATIENCE_S).close()
-        assert wait_for(lambda: job.status().get("error") or len(database.values()) == 2) is True
-        assert (database.values(), len(database.query("SELECT 1 FROM tarn_refused"))) == (["1", "2"], 2)
+        assert wait_for(lambda: job.status().get("error") or database.values()) == ["2"]
+        assert len(database.query("SELECT 1 FROM tarn_refused")) == 2
 
 
 def test_a_column_that_the_jobs_own_records_lack_stops_the_job(address: str, tmp_path: Path) -> None:

@@ -30,6 +30,8 @@ fn is_among(codes: &str, error: &DbError) -> bool {
 pub(super) enum Failure {
     /// It would be refused again.
     Refused(Refusal),
+    /// The server has ended it to break a deadlock.
+    Deadlock(Error),
     Other(Error),
 }
 
@@ -64,6 +66,7 @@ impl From<tokio_postgres::Error> for Failure {
                 lacks_parent: *it.code() == SqlState::FOREIGN_KEY_VIOLATION,
                 table: it.table().map(str::to_owned),
             }),
+            None if error.code() == Some(&SqlState::T_R_DEADLOCK_DETECTED) => Failure::Deadlock(unavailable(error)),
             None => Failure::Other(unavailable(error)),
         }
     }
@@ -85,7 +88,7 @@ impl From<Failure> for Error {
             Failure::Refused(Refusal { why, .. }) => {
                 Error::fatal(format!("{why}; put the table or --postgres right, and start again"))
             }
-            Failure::Other(error) => error,
+            Failure::Deadlock(error) | Failure::Other(error) => error,
         }
     }
 }

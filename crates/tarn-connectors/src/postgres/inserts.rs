@@ -154,7 +154,7 @@ impl Inserts {
         let works = |outcome| match outcome {
             Ok(_) => Ok(true),
             Err(Failure::Refused(_)) => Ok(false),
-            Err(Failure::Other(error)) => Err(error),
+            Err(Failure::Deadlock(error) | Failure::Other(error)) => Err(error),
         };
         if refusal.blames_database {
             let json = self.array_of(fields, &[record])?;

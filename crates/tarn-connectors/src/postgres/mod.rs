@@ -17,6 +17,7 @@ mod rows;
 mod server;
 mod sink;
 mod times;
+mod turns;
 mod url;
 mod values;
 

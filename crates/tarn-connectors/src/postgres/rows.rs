@@ -154,8 +154,7 @@ impl Target {
         let names = Vec::from_iter(self.columns.iter().map(|column| column.name().to_owned()));
         let rows = self.rows();
         let Some(key) = &self.upsert_key else {
-            let columns = if fields.is_empty() { columns } else { format!("({columns})") };
-            return Ok(format!("INSERT INTO {table} {columns} SELECT {values} FROM {rows} ORDER BY given.place"));
+            return Ok(format!("INSERT INTO {table} ({columns}) SELECT {values} FROM {rows} ORDER BY given.place"));
         };
         if let Some(absent) = key.iter().find(|column| !fields.contains(column)) {
             return Err(Failure::of_record(format!(

@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 use tokio_postgres::config::TargetSessionAttrs;
-use tokio_postgres::{Client, Config, SimpleQueryMessage};
+use tokio_postgres::{AsyncMessage, Client, Config, Connection, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,6 +36,9 @@ const SESSION: &str = "
     SET client_min_messages = 'warning'";
 /// A standby is of no use even for reading: whatever it has yet to replay would seem to be lost.
 const IS_STANDBY: &str = "SELECT pg_is_in_recovery()";
+
+/// The server's routine that waits for a synchronous standby. It warns only when it gives up.
+const STANDBY_WAIT: &str = "SyncRepWaitForLSN";
 
 const LOGIN_CLASS: &str = "28";
 /// The classes of SQLSTATE with which a login is refused for good: its settings, user, database or rights. Poolers and
@@ -120,7 +124,7 @@ impl Server {
             _ => unavailable(error),
         };
         let (client, connection) = config.connect(self.tls.get()).await.map_err(explain)?;
-        let session = Session { client, connection: tokio::spawn(connection).abort_handle() };
+        let session = Session { client, connection: tokio::spawn(drive(connection)).abort_handle() };
         // A pooler may have added to the name that the login gave.
         let label = config.get_application_name().expect("every login has a label");
         let answers =
@@ -146,6 +150,24 @@ impl Server {
         let lent = self.lent.lock();
         let mut fresh = lent.iter().rev().filter(|(_, since)| since.elapsed() < LENDING_TIME);
         fresh.find_map(|(session, _)| session.upgrade()?.try_lock_owned().ok().filter(|it| !it.client.is_closed()))
+    }
+}
+
+/// Carries a session's calls, until the server gives up a wait for its standby, as `pg_cancel_backend` makes it do.
+///
+/// It would then confirm a commit that a failover can undo. The call fails instead, and the next session's first write waits
+/// until the standby has that commit too.
+async fn drive<S, T>(mut connection: Connection<S, T>)
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+    T: AsyncRead + AsyncWrite + Unpin,
+{
+    while let Some(Ok(message)) = std::future::poll_fn(|cx| connection.poll_message(cx)).await {
+        if matches!(message, AsyncMessage::Notice(notice) if notice.routine() == Some(STANDBY_WAIT)) {
+            return tracing::warn!(
+                "PostgreSQL's wait for its standby was cancelled, so that commit is not yet taken as done"
+            );
+        }
     }
 }
 

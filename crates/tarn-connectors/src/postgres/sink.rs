@@ -12,6 +12,7 @@ use super::parents::Parents;
 use super::races::Notes;
 use super::rows::{self, Record, Target};
 use super::server::{SharedSession, in_time, statement};
+use super::turns::Turns;
 use super::{Server, Table, WithTables};
 use crate::{Error, Position, Result, Writer};
 use async_trait::async_trait;
@@ -66,6 +67,7 @@ struct Sink {
     batching: Statement,
     inserts: Inserts,
     notes: Notes,
+    turns: Turns,
     /// How many records have been set aside since one was written.
     refused_in_a_row: usize,
 }
@@ -81,6 +83,7 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
     let others = output.tables.iter().filter(|(other, _)| **other != role.task).map(|(_, it)| it.name.as_str());
     let others = Vec::from_iter(others);
     let parents = Parents::of(client, &target.name, &others).await?;
+    let turns = Turns::of(client, instance, &target.name, &others).await?;
 
     let incarnation = i64::from(role.since.0);
     if client.query_opt(IS_SUCCESSOR, &[&instance, &task, &incarnation]).await?.is_some()
@@ -115,6 +118,7 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
             output.requested.contains(&role.task),
         ),
         notes: Notes::new(instance, output.generation, role.task, output.fellows_of(&role.task)),
+        turns,
         refused_in_a_row: 0,
     };
     Ok((Box::new(sink), position))
@@ -179,6 +183,7 @@ impl Sink {
                 Ok(done) if done == rest.len() => return Ok(()),
                 Ok(done) => rest = &rest[done..],
                 Err(_) if let Some(pause) = self.inserts.parents.take_pause() => tokio::time::sleep(pause).await,
+                Err(Failure::Deadlock(_)) if self.turns.go_alone() => {}
                 // A row is not to blame for what its table was before.
                 Err(Failure::Refused(_) | Failure::Other(Error::Fatal(_))) if self.is_table_altered(client).await? => {
                     return Err(altered(&self.table));
@@ -202,6 +207,9 @@ impl Sink {
         let mut end =
             Cursor { frame: to.count, message: if to.count == self.done.frame { self.done.message } else { 0 } };
         self.advance(&transaction, self.stored..end, to.frontier).await?;
+        if !records.is_empty() {
+            self.turns.take(&transaction).await?;
+        }
         let fates = self.inserts.write(&transaction, records, sifts).await?;
         if let Some(next) = records.get(fates.len()) {
             self.advance(&transaction, end..next.at, to.frontier).await?;

@@ -226,6 +226,82 @@ async fn any_one_fault_at_any_request_is_overcome() {
     assert_eq!(database.query("SELECT n FROM log ORDER BY n / 2, place").await, expected);
 }
 
+/// Each takes the parents' locks in the order of its own records.
+#[tokio::test]
+async fn the_writers_of_children_and_of_their_parents_get_past_a_deadlock() {
+    let (database, output) = Database::start(&[]).await;
+    let tables = "ALTER TABLE log ADD shop text REFERENCES latest; ALTER TABLE latest ADD UNIQUE (n);
+            INSERT INTO latest VALUES ('a'), ('b');
+            CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(NEW.n); RETURN NEW; END';
+            CREATE TRIGGER gate BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION gate()";
+    database.query(tables).await;
+    let (mut lines, mut shops) = (output.open(role(0, 1)).await.unwrap().0, output.open(role(1, 1)).await.unwrap().0);
+    let gate = database.connect().await;
+    gate.batch_execute("SELECT pg_advisory_lock(2)").await.unwrap();
+    let await_waiters = async |count: usize| {
+        let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        eventually("they wait", async || (database.query(waiting).await.len() == count).then_some(())).await
+    };
+    let update = async {
+        await_waiters(1).await;
+        commit(&mut shops, &[r#"{"shop":"b","n":1}"#, r#"{"shop":"a","n":2}"#], 1).await
+    };
+    let open_gate = async {
+        await_waiters(2).await;
+        drop(gate);
+    };
+    let records = [r#"{"n":1,"shop":"a"}"#, r#"{"n":2,"shop":"b"}"#];
+    let (inserted, updated, ()) = tokio::join!(commit(&mut lines, &records, 1), update, open_gate);
+    assert_eq!(inserted.and(updated), Ok(()), "the writers deadlock");
+
+    // The loser now goes alone, so the same records meet no deadlock again.
+    let gate = database.connect().await;
+    gate.batch_execute("SELECT pg_advisory_lock(2)").await.unwrap();
+    let update = async {
+        await_waiters(1).await;
+        commit(&mut shops, &[r#"{"shop":"b","n":1}"#, r#"{"shop":"a","n":2}"#], 2).await
+    };
+    let open_gate = async {
+        await_waiters(2).await;
+        let waits = database.query("SELECT wait_event FROM pg_stat_activity WHERE wait_event_type = 'Lock'").await;
+        assert_eq!(waits, ["advisory"; 2]);
+        drop(gate);
+    };
+    let (inserted, updated, ()) = tokio::join!(commit(&mut lines, &records, 2), update, open_gate);
+    assert_eq!(inserted.and(updated), Ok(()));
+    assert_eq!(database.query(LOG).await, ["1", "2", "1", "2"]);
+}
+
+#[tokio::test]
+async fn a_commit_is_not_taken_as_done_when_its_wait_for_the_standby_is_cancelled() {
+    let (database, output) = Database::start(&[]).await;
+    let (mut writer, _) = output.open(role(0, 1)).await.unwrap();
+    database.query("ALTER SYSTEM SET synchronous_standby_names = 'absent'").await;
+    database.query("SELECT pg_reload_conf()").await;
+    let is_cancelled = std::cell::Cell::new(false);
+    let cancel = async || {
+        let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name LIKE 'tarn %'";
+        let pid = eventually("a commit waits for the standby", async || database.query(waiting).await.pop()).await;
+        is_cancelled.set(true);
+        database.query(&format!("SELECT pg_cancel_backend({pid})")).await;
+        eventually("it has ended", async || (!database.query(waiting).await.contains(&pid)).then_some(())).await;
+    };
+    // The setting takes effect some time after the reload, so commits go on until one has had to wait.
+    let commits = async {
+        let mut counts = 1..;
+        while !is_cancelled.get() {
+            commit(&mut writer, &[r#"{"n":1}"#], counts.next().unwrap()).await?;
+        }
+        Ok(())
+    };
+    let (outcome, ()) = tokio::join!(commits, cancel());
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+
+    // Nor does the next writer believe it before the standby has it.
+    let (reopened, ()) = tokio::join!(output.open(role(0, 1)), cancel());
+    assert!(matches!(reopened, Err(Error::Unavailable(_))));
+}
+
 /// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
 mod known_issues {
     use super::*;
@@ -242,37 +318,6 @@ mod known_issues {
         let (mut writer, _) = output.open(role(0, 1)).await.unwrap();
         assert_fatal(commit(&mut writer, &[r#"{"n":1}"#, r#"{"n":2}"#], 1).await, "small_n_check");
         assert!(database.query(LOG).await.is_empty(), "code that leaves the record out cannot resume");
-    }
-
-    /// fixes-904: each takes the parents' locks in the order of its own records.
-    #[tokio::test]
-    #[should_panic(expected = "the writers deadlock")]
-    async fn the_writers_of_children_and_of_their_parents_do_not_deadlock() {
-        let (database, output) = Database::start(&[]).await;
-        let tables = "ALTER TABLE log ADD shop text REFERENCES latest; ALTER TABLE latest ADD UNIQUE (n);
-            INSERT INTO latest VALUES ('a'), ('b');
-            CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(NEW.n); RETURN NEW; END';
-            CREATE TRIGGER gate BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION gate()";
-        database.query(tables).await;
-        let (mut lines, mut shops) =
-            (output.open(role(0, 1)).await.unwrap().0, output.open(role(1, 1)).await.unwrap().0);
-        let gate = database.connect().await;
-        gate.batch_execute("SELECT pg_advisory_lock(2)").await.unwrap();
-        let await_waiters = async |count: usize| {
-            let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
-            eventually("they wait", async || (database.query(waiting).await.len() == count).then_some(())).await
-        };
-        let update = async {
-            await_waiters(1).await;
-            commit(&mut shops, &[r#"{"shop":"b","n":1}"#, r#"{"shop":"a","n":2}"#], 1).await
-        };
-        let open_gate = async {
-            await_waiters(2).await;
-            drop(gate);
-        };
-        let records = [r#"{"n":1,"shop":"a"}"#, r#"{"n":2,"shop":"b"}"#];
-        let (inserted, updated, ()) = tokio::join!(commit(&mut lines, &records, 1), update, open_gate);
-        assert_eq!(inserted.and(updated), Ok(()), "the writers deadlock");
     }
 
     /// fixes-905: without dead letters, neither commits the parent that the other waits for.
