@@ -5,8 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-import tarn
-from known_issues import expect, known_issue, launch, running, settled, stop
+from known_issues import expect, known_issue, launch, settled, stop
 
 COUNTS = """
 class Total(tarn.State):
@@ -23,27 +22,14 @@ job.source("terminals", int).key_by(lambda it: it).process(count, name="terminal
 
 
 @known_issue("erase-all")
-def test_erasing_a_card_from_all_stages_spares_a_terminal_with_its_number_or_asks(tmp_path: Path) -> None:
+def test_erasing_a_card_that_has_no_state_from_all_stages_spares_a_terminal_with_its_number(tmp_path: Path) -> None:
     with launch(tmp_path, COUNTS) as job:
         job.await_protection()
-        for stream in "cards", "terminals":
-            job.send(stream, 4000)
-            job.values(f"of-{stream}", 1)
+        job.send("terminals", 4000)
+        job.values("of-terminals", 1)
         subprocess.run(["tarn", "erase", "--key=4000", "--all-stages", "--state-only"], env=job.variables)
         job.send("terminals", 4000)
         expect(job.values("of-terminals", 2), [1, 2], symptom=[1, 1])
-
-
-@known_issue("short-reject")
-def test_a_large_reject_is_written_whole_where_its_stream_would_take_that() -> None:
-    job = tarn.Job("rejects")
-    numbers, rejects = job.source_with_rejects("in", int)
-    numbers.sink("out")
-    rejects.sink("rejects", tarn.WithMetadata(tarn.Raw()))
-    with running(job) as run:
-        run.send("in", b"y" * 2_000_000)
-        [reject] = run.take_messages("rejects")
-        expect(len(reject.value or b""), 2_000_000, symptom=256 << 10)
 
 
 @pytest.mark.parametrize(

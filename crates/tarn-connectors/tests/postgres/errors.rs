@@ -280,7 +280,8 @@ async fn a_commit_is_not_taken_as_done_when_its_wait_for_the_standby_is_cancelle
     database.query("SELECT pg_reload_conf()").await;
     let is_cancelled = std::cell::Cell::new(false);
     let cancel = async || {
-        let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name LIKE 'tarn %'";
+        let waiting =
+            "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name LIKE 'tarn %'";
         let pid = eventually("a commit waits for the standby", async || database.query(waiting).await.pop()).await;
         is_cancelled.set(true);
         database.query(&format!("SELECT pg_cancel_backend({pid})")).await;

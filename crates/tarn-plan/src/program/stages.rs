@@ -89,6 +89,9 @@ pub trait Inheriting {
     /// Comes after the last legacy, also for a task that has had none.
     fn end_inheriting(&mut self, former: &Plan, heirs: &BTreeSet<String>);
 
+    /// Then it is given what [`Program::gaps_after`](super::Program::gaps_after) gave, if the job opens any.
+    fn note_gaps(&mut self, gaps: &[u8]) -> Result<(), Failure>;
+
     /// Shows `put` each row of one task of a stopped job that other tasks of this vertex would inherit, until it answers
     /// false. A row comes with the index of its heir, or with none if all need it.
     fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure>;
@@ -189,7 +192,8 @@ pub trait Timekeeping {
     /// partitions. It is asked after [`pace`](Timekeeping::pace), and the answer is a decision.
     fn backlog(&mut self, unread: &[super::Unread], clock_us: u64) -> tarn_protocol::Backlog;
 
-    /// Whether it holds records in order to merge them, or later tasks may be holding some for it. It is not at rest meanwhile.
+    /// Whether it holds records in order to merge them, or later tasks may be holding some for it, or it has released only
+    /// some of a key's records that are due. It is not at rest meanwhile.
     fn is_merging(&self) -> bool;
 
     /// Whether a step would let any of those go on. It should take no more frames until they have.

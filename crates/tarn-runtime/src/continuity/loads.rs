@@ -19,6 +19,7 @@ pub async fn vet_start(job: &Job, record: &Record) -> Result<(), Refusal> {
         return vet(job, &BTreeSet::new(), None, |_| false).await;
     }
     if record.progress.phase.is_at_stopping_point() && record.progress.halt.is_none() {
+        super::gaps::vet(job, record).await?;
         return vet_succession(job, &plan_of(record.job_of_checkpoint())?).await;
     }
     Ok(())
@@ -54,9 +55,13 @@ pub(crate) async fn vet(
         let own_stages = job.program.own_stages(source);
         let would_lack_rows = |table: &String| match heirs.contains(table) {
             true => own_stages.iter().any(|stage| has_had_rows(stage) && !heirs.contains(stage)),
-            false => job.program.reads_changelog(VertexId(id)) || has_had_rows(table),
+            false => {
+                job.program.reads_changelog(VertexId(id)) || table_sources.contains_key(table) && has_had_rows(table)
+            }
         };
-        let mut tables = table_sources.iter().filter(|(_, sources)| sources.contains(source)).map(|(table, _)| table);
+        // Those have the tables behind a stage with state too.
+        let changelogs = job.plan.terms.changelogs.iter();
+        let mut tables = changelogs.filter(|(_, sources)| sources.contains(source)).map(|(table, _)| table);
         let Some(table) = tables.find(|table| would_lack_rows(table)) else { continue };
         let stores = job.stores(0, Epoch::default()).map_err(|error| Refusal(format!("{error:#}")))?;
         let look = || find_lost_start(&stores, stream);

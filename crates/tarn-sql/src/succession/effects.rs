@@ -1,6 +1,9 @@
 //! What each part of a plan does with the fields of a row, and so what comes of a field that a stored row lacks.
 
+use super::filling::Lacks;
+use super::traits::Mark;
 use crate::expression::Typed;
+use crate::expression::functions::LABELLED;
 use crate::meaning::Meaning;
 use crate::refusal::Result;
 use crate::rows::Side;
@@ -16,12 +19,16 @@ use std::sync::Arc;
 pub struct Effect {
     pub conditions: Vec<Logic>,
     pub columns: Vec<(Arc<str>, Expr)>,
+    /// One for each of those columns.
+    pub marks: Vec<Mark>,
     /// Each result, with all that it depends on.
     pub aggregates: Vec<(Arc<str>, Vec<Arc<str>>)>,
     /// Those of a window, or of each side of a join.
     pub keys: Vec<Vec<Arc<str>>>,
     /// Whether it is an as-of join.
     pub has_table: bool,
+    /// Those of its results, if it makes any of several rows.
+    pub lacks: Option<Lacks>,
 }
 
 /// One way by which rows come from a source.
@@ -34,6 +41,8 @@ pub struct Hop {
     pub effect: Arc<Effect>,
     /// By which of its inputs the rows come.
     pub input: usize,
+    /// Those that keep state.
+    pub stages: Vec<String>,
     /// The stage in which they wait, if any.
     pub holder: Option<String>,
 }
@@ -61,7 +70,7 @@ pub enum Harm {
 }
 
 /// The slots that may be harmed in one row.
-pub struct Harmed(pub BTreeMap<Arc<str>, Harm>);
+pub struct Harmed(BTreeMap<Arc<str>, Harm>);
 
 impl Logic {
     pub fn of(test: &Typed) -> Logic {
@@ -74,15 +83,23 @@ impl Logic {
         Ok(match condition {
             Expr::BinaryExpr(BinaryExpr { op: op @ Operator::And, .. }) => Logic::All(parts(*op)?),
             Expr::BinaryExpr(BinaryExpr { op: op @ Operator::Or, .. }) => Logic::Any(parts(*op)?),
+            Expr::ScalarFunction(call) if call.name() == LABELLED => Logic::read(&call.args[0], typed)?,
             test => Logic::of(&typed(test)?),
         })
     }
 
-    fn meaning(&self) -> Meaning {
+    pub fn meaning(&self) -> Meaning {
         match self {
             Logic::Test(_, meaning) => *meaning,
             Logic::All(parts) => Meaning::of("all", parts.iter().map(Logic::meaning)),
             Logic::Any(parts) => Meaning::of("any", parts.iter().map(Logic::meaning)),
+        }
+    }
+
+    pub fn tests(&self) -> Vec<&Expr> {
+        match self {
+            Logic::Test(test, _) => vec![test],
+            Logic::All(parts) | Logic::Any(parts) => parts.iter().flat_map(Logic::tests).collect(),
         }
     }
 
@@ -96,6 +113,19 @@ impl Logic {
 }
 
 impl Harmed {
+    pub fn lacking(fields: &[&str]) -> Harmed {
+        Harmed(fields.iter().map(|id| (Arc::from(*id), Harm::Null)).collect())
+    }
+
+    /// Whether the row meets `condition` only by way of something that is harmed.
+    pub fn decides(&self, condition: &Logic) -> bool {
+        match condition {
+            Logic::Test(..) => self.of_condition(condition) > Harm::None,
+            Logic::All(parts) => parts.iter().any(|it| self.decides(it)),
+            Logic::Any(parts) => parts.iter().all(|it| self.decides(it)),
+        }
+    }
+
     pub fn of_slot(&self, id: &str) -> Harm {
         self.0.get(id).copied().unwrap_or(Harm::None)
     }

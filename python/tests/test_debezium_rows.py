@@ -1,10 +1,11 @@
-"""Open bugs of Debezium's snapshots and columns, and of the PostgreSQL sink; see docs/known-issues.md."""
+"""Rows from Debezium whose messages are made by hand: snapshots among changes, large columns, keys and JSON."""
 
 import json
 from typing import Any
 
+import pytest
 import tarn
-from known_issues import expect, known_issue, no_failure, running
+from known_issues import running
 from tarn.testing import JobFailed, TestRun
 
 START_US = 1_700_000_000_000_000
@@ -37,14 +38,13 @@ class Customer(tarn.Record):
     blocked: bool
 
 
-@known_issue("clients-801")
 def test_a_repeat_after_a_snapshot_does_not_take_a_row_back() -> None:
     with running(table_of(Customer)) as run:
         send(run, "c", 1, blocked=False)
         send(run, "u", 2, blocked=True)
         send(run, "r", 3, blocked=True)
         send(run, "c", 1, blocked=False)
-        expect(last_value(run, "blocked"), True, symptom=False)
+        assert last_value(run, "blocked") is True
 
 
 class Payment(tarn.Record):
@@ -56,7 +56,6 @@ def is_blocked(payment: Payment, customer: Customer | None) -> bool | None:
     return customer.blocked if customer else None
 
 
-@known_issue("clients-802")
 def test_a_commit_that_is_written_after_a_blocking_snapshot_keeps_its_time() -> None:
     job = tarn.Job("customers")
     table = job.source("in", tarn.Debezium(int, Customer, columns=""), time="time_us", lag=60)
@@ -69,7 +68,7 @@ def test_a_commit_that_is_written_after_a_blocking_snapshot_keeps_its_time() -> 
         send(run, "r", 4, blocked=True)
         send(run, "u", 2, blocked=True)
         send(run, "c", 100, {"id": 2}, blocked=False)
-        expect(run.take("out"), [True], symptom=[False])
+        assert run.take("out") == [True]
 
 
 class Profile(tarn.Record):
@@ -79,45 +78,49 @@ class Profile(tarn.Record):
 TASTE = [number / 7 for number in range(1, 129)]
 
 
-@known_issue("clients-803")
 def test_an_unchanged_array_does_not_become_null_when_its_row_shrinks() -> None:
     with running(table_of(Profile)) as run:
         # With these notes, PostgreSQL moves the array out of line.
         send(run, "c", 1, notes="n" * 992, taste=TASTE)
         send(run, "u", 2, notes="done", taste=None)
-        expect(last_value(run, "taste"), TASTE, "stopped", symptom=None)
+        assert last_value(run, "taste") == "stopped"
+
+
+def test_an_array_that_its_row_had_room_for_can_be_set_to_null() -> None:
+    with running(table_of(Profile)) as run:
+        send(run, "c", 1, notes="done", taste=TASTE)
+        send(run, "u", 2, notes="done", taste=None)
+        assert last_value(run, "taste") is None
 
 
 class Article(tarn.Record):
     body: str
 
 
-@known_issue("clients-804")
 def test_a_large_column_is_filled_in_from_the_column_of_its_very_name() -> None:
     with running(table_of(Article)) as run:
         send(run, "c", 1, _body="old", body="new" * 1000)
         send(run, "u", 2, _body="old", body=UNCHANGED)
-        expect(last_value(run, "body"), "new" * 1000, symptom="old")
+        assert last_value(run, "body") == "new" * 1000
 
 
-@known_issue("clients-806")
-def test_a_key_of_two_columns_is_not_read_as_one_of_them() -> None:
-    with running(table_of(Customer)) as run:
-        try:
-            send(run, "c", 1, {"tenant": 1, "key": "a"}, blocked=False)
-            outcome = run.take("out")[0][0]
-        except JobFailed as error:
-            assert "in its key" in str(error)
-            outcome = "stopped"
-        expect(outcome, "stopped", symptom=1)
+@pytest.mark.parametrize("column", ["key", "timestamp", "value", "name"])
+def test_a_key_of_two_columns_is_read_whole_or_refused(column: str) -> None:
+    with pytest.raises(JobFailed, match="in its key"), running(table_of(Customer)) as run:
+        send(run, "c", 1, {"tenant": 1, column: 2}, blocked=False)
+        run.take("out")
+    job = tarn.Job("customers")
+    job.source("in", tarn.Debezium(tuple[int, int], Customer, columns="")).sink("out")
+    with running(job) as run:
+        send(run, "c", 1, {"tenant": 1, column: 2}, blocked=False)
+        assert run.take("out")[0][0] == [1, 2]
 
 
 class Choosy(tarn.Record):
     prefs: dict[str, Any] | None
 
 
-@known_issue("clients-807")
 def test_a_null_of_json_fills_an_optional_field() -> None:
-    with no_failure(symptom='"null" is not an object'), running(table_of(Choosy)) as run:
+    with running(table_of(Choosy)) as run:
         send(run, "c", 1, prefs="null")
         assert run.take("out") == [[1, {"prefs": None}]]
