@@ -189,3 +189,14 @@ job.source("in", dict, name="{name}", time="at_us").sink("out")
         assert 'with source "old", which this job calls "new"' in settled(job)
     with launch(Path.cwd(), renamed, "--from", "warm", "--start-at", "in=latest") as job:
         assert settled(job) == ""
+
+
+def test_a_store_without_tls_that_the_environment_names_does_not_keep_a_backfill_from_running(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TARN_KAFKA", "broker.invalid:9092")
+    (tmp_path / "in").write_text('{"n": 1}\n')
+    (job := tmp_path / "copy_job.py").write_text(
+        'import tarn\njob = tarn.Job("copy")\njob.source("in", dict).sink("out")\njob.main()\n'
+    )
+    assert backfill(f"--input in={tmp_path}/in --output out={tmp_path}/copied", job) is None

@@ -119,7 +119,10 @@ pub fn run(options: Options) -> Result<()> {
         memory_bytes: options.memory,
     };
     let job = Job::new(options.sql.or(options.job))?;
-    let command = || job.command("backfill-worker", &Given::default()).into_std();
+    // Its workers reach none of the live job's stores, which the environment may name.
+    let mut given = Given::default();
+    given.set_default("encrypted-network", "true");
+    let command = || job.command("backfill-worker", &given).into_std();
     let style = ProgressStyle::with_template("{msg:24} {wide_bar} {percent:>3}%  {eta:>3} left")?;
     let display = Display { bar: ProgressBar::no_length().with_style(style), started: Instant::now() };
     let scratch = super::scratch::Scratch::new(&std::env::temp_dir(), "tarn-backfill-")?;
