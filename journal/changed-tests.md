@@ -898,6 +898,10 @@ The test of a source that takes its keys from a sibling sent its messages withou
 `with_short_expiries_a_zombie_is_kept_out_by_its_lease_and_its_batches_by_their_timestamps` holds a batch in a frozen broker's socket, and wants it refused for its timestamp. It already set that up again if the writer's own lease ran out while the broker was frozen.
 It now does so too if the writer says that only after the thaw. It still demands a refusal for the timestamp within the same minute, and that no attempt's batch is in the topic. [Its page](bugs/ci-801-three-tests-failed-by-chance.md) has the runs.
 
+## Stores without TLS
+
+[Such a store is now refused off loopback](bugs/plain-stores.md), so these are given `--encrypted-network`, and nothing else in them has changed: `a_file_may_give_lists_and_tables`, `with_kafka_the_streams_are_said_to_be_there`, and the fault cases of `bench/src/faults/cluster/launcher.rs`.
+
 ## Reserves, recoveries and imports
 
 | test | change | why |

@@ -110,6 +110,11 @@ pub(crate) trait Operator {
     /// Removes all that it has for some keys, so that no row is left with their bytes after the next cut.
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()>;
 
+    /// Fails if it still holds records that are owed to its output, when a backfill ends with no live job after it.
+    fn check_at_end(&self, _stage: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Gives a key what the stage's [editor](crate::task::editing::Editor) has read.
     fn set(&mut self, _it: &mut Editing<'_>, _key: &[u8], _setting: &Setting) -> Result<()> {
         unreachable!("its editor has nothing to set")

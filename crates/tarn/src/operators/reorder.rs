@@ -13,6 +13,7 @@ mod holds;
 mod line;
 mod long_waits;
 mod spares;
+mod stranded;
 
 use super::losses::{Losses, Overdue};
 use super::midway::{self, check_at_rest};
@@ -37,6 +38,7 @@ use spares::Spares;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use stranded::Stranded;
 use tarn_protocol::Watermark;
 use tarn_state::{Row, Spot, State};
 
@@ -79,6 +81,7 @@ struct Lines<T> {
     keeper: Keeper<T>,
     buffer: Vec<u8>,
     spares: Spares,
+    stranded: Stranded,
 }
 
 /// Rows that are named like those of a collection, so that they follow their key when the job is reshaped.
@@ -97,10 +100,20 @@ impl<T: Data, F> Reorder<T, F> {
     /// `id` is what notices call it.
     pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, wiring: &Wiring<'_>, id: usize) -> Self {
         let (graph, long_waits) = (wiring.graph, LongWaits::new(wiring));
-        let ((slot, shelves, decoded, decoded_bytes, buffer, spares), losses) =
-            (Default::default(), Losses::new(graph, id));
-        let lines =
-            Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer, spares };
+        let ((slot, shelves, decoded, decoded_bytes, buffer, spares), losses, stranded) =
+            (Default::default(), Losses::new(graph, id), Stranded::new(graph));
+        let lines = Lines {
+            first,
+            slot,
+            shelves,
+            losses,
+            decoded,
+            decoded_bytes,
+            keeper: Keeper::new(),
+            buffer,
+            spares,
+            stranded,
+        };
         let (holds, is_holding) = (Holds::default(), graph.feeds_watermark_reader(id));
         Reorder {
             output,
@@ -266,6 +279,10 @@ impl<T: Data, F> Operator for Reorder<T, F> {
         midway::mark(Some(&self.unfinished).filter(|keys| !keys.is_empty()), self.lines.losses.cut(state, holds)?)
     }
 
+    fn check_at_end(&self, stage: &str) -> Result<()> {
+        self.lines.stranded.check(|key| self.long_waits.speller.name(stage, key))
+    }
+
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
         Slot::check_record::<Line<T>>(value)
     }
@@ -386,6 +403,7 @@ impl<T: Data> Lines<T> {
 
     #[inline]
     fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line) -> Result<()> {
+        self.stranded.note(key, &line);
         if !line.is_waiting() {
             rows.put(row, self.shelves.slot, (line.next > 0).then_some(&Line::empty(line.next)));
             self.spares.keep_line(line.waiting);
