@@ -910,7 +910,7 @@ It now does so too if the writer says that only after the thaw. It still demands
 | `a_primary_that_was_paused_and_replaced_finishes_its_part_under_another_leader` | The heir's calls to the store are held until the former primary has uploaded | The heir would otherwise complete the checkpoint first. It asserts the same |
 | The worker's seeded test | Standbys keep reserves, an heir uploads its reserve while the former primary may go on, and eight in a hundred events that only opened the gates may now be a death during a checkpoint | Stricter. Each seed has another story than before |
 | The model of `tarn-state` | Half of its marks have a reserve, which is opened if that state comes to lead | Stricter |
-| The expected failures of wide-501, tools-603, 605, 608, 609 and 611, and state-502, 701 and 702 | They must pass, and have lost the other outcomes that they allowed. That of state-502 keeps its bound of twice the promise, since it missed the promise itself by 6 MiB. Those of `tarn recover` and imports have moved to `test_recoveries.py` and `test_going_back_on_kafka.py` | Stricter |
+| The expected failures of wide-501, tools-603, 605, 608, 609 and 611, state-502, 701 and 702, and heirs-802 and 803 | They must pass, and have lost the other outcomes that they allowed. That of state-502 keeps its bound of twice the promise, since it missed the promise itself by 6 MiB. Those of `tarn recover` and imports have moved to `test_recoveries.py` and `test_going_back_on_kafka.py` | Stricter |
 | The expected failure of tools-604 | It no longer passes for a stall that is only named, and asks that it is named | Stricter |
 | `lenders-erased` | The bucket's links are slow from the erasure until the check of the loans | [It needs a standby that still lacks files](bugs/lenders-erased-had-a-quick-bucket.md). It asserts the same |
 

@@ -14,4 +14,4 @@ The record has no backup, so it also asks once a control store has been lost.
 **Cost.** A write to the control store for each such source.
 
 **Test.** `test_going_back_reads_nothing_from_before_the_start_that_an_import_gave_a_source` in `python/tests/test_going_back_on_kafka.py`.
-`test_going_back_does_not_begin_a_source_where_an_import_that_failed_would_have` in `test_recoveries.py` has the failed import.
+`test_going_back_does_not_start_a_source_where_a_failed_import_would_have` in `test_recoveries.py` has the failed import.

@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pandas as pd
+import pytest
 from known_issues import launch, script, settled, stop
 from support import PROGRAMS, Launcher, server, wait_for
 from test_imports import create_input
@@ -60,34 +61,44 @@ def test_after_a_failed_import_an_older_savepoint_needs_consent(tmp_path: Path) 
         save_and_stop(job, "june")
     with launch(tmp_path, FLAWED, "--from=june", "--yes") as job:
         assert "cuont" in settled(job)
+    with launch(tmp_path, COUNTS, "--from=january") as job:
+        assert "REPEATED" in settled(job)
+
+
+@pytest.mark.parametrize("flags", ["--import=count=counts.parquet", "--from=june --start-at=earliest"])
+def test_after_a_failed_import_reading_input_again_needs_consent(tmp_path: Path, flags: str) -> None:
     pd.DataFrame({"key": ["a"], "count": [100]}).to_parquet(tmp_path / "counts.parquet")
-    for flags in ["--from=january"], ["--from=june", "--start-at=earliest"], ["--import=count=counts.parquet"]:
-        with launch(tmp_path, COUNTS, *flags) as job:
-            assert "REPEATED" in settled(job)
+    with launch(tmp_path, COUNTS) as job:
+        job.await_protection()
+        job.send("in", "a")
+        job.values("out", 1)
+        save_and_stop(job, "june")
+    with launch(tmp_path, FLAWED, "--from=june", "--yes") as job:
+        assert "cuont" in settled(job)
+    with launch(tmp_path, COUNTS, *flags.split()) as job:
+        assert "REPEATED" in settled(job)
 
 
-def test_going_back_does_not_begin_a_source_where_an_import_that_failed_would_have(tmp_path: Path) -> None:
-    more = '\njob.source("refunds", tarn.Text()).sink("paid")'
+def test_going_back_does_not_start_a_source_where_a_failed_import_would_have(tmp_path: Path) -> None:
+    refunds = '\njob.source("refunds", tarn.Text()).sink("paid", tarn.Text())'
     with launch(tmp_path, COUNTS) as job:
         job.await_protection()
         job.send("in", "a")
         job.values("out", 1)
         job.tarn("savepoint", str(tmp_path / "sunday"))
         save_and_stop(job, "monday")
-    with launch(tmp_path, FLAWED + more, "--from=monday", "--start-at=refunds=earliest", "--yes") as job:
+    with launch(tmp_path, FLAWED + refunds, "--from=monday", "--start-at=refunds=earliest", "--yes") as job:
         assert "cuont" in settled(job)
         job.send("refunds", "skipped")
-    with launch(tmp_path, COUNTS + more, "--from=monday", "--start-at=refunds=latest", "--yes") as job:
-        job.await_protection()
-        job.send("refunds", "first")
-        assert job.values("paid", 1) == ['"first"']
+    with launch(tmp_path, COUNTS + refunds, "--from=monday", "--start-at=refunds=latest", "--yes") as job:
+        assert settled(job) == ""
         stop(job)
-    with launch(tmp_path, COUNTS + more, "--from=sunday", "--yes") as job:
-        job.await_protection()
-        job.values("paid", 2)
-        # It is complete only once all earlier output has been committed.
-        job.tarn("savepoint", str(tmp_path / "after"))
-        assert job.values("paid", 2) == ['"first"'] * 2
+    with launch(tmp_path, COUNTS + refunds, "--from=sunday", "--yes") as job:
+        assert settled(job) == ""
+        # The stream has one partition, so they are paid in order.
+        job.send("refunds", "last")
+        paid = wait_for(lambda: it if "last" in (it := job.values("paid", 1)) else None)
+        assert paid == ["last"]
 
 
 def test_the_writes_of_a_source_that_has_lost_its_part_keep_their_keys(tmp_path: Path) -> None:
