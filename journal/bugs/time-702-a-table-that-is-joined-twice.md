@@ -11,4 +11,6 @@ Windows, `rolling` and broadcast state did the same. No row was wrong when the s
 
 **Fix.** `vet` also refuses a join behind a wait whose table's sender feeds a join with no wait in the same task. It names `join_as_of`. To run such a job, the first join would need a task of its own.
 
+**What is left.** The refusal is too wide (horizon-803). It also covers a join with no wait on another branch, which a tester found to be exact before. It should ask only about joins that the waiting records have passed.
+
 **Test.** `test_a_backfill_that_joins_a_table_before_a_sort_does_not_meet_its_future_after_it` in [`test_moments.py`](../../python/tests/test_moments.py).
