@@ -55,7 +55,7 @@ The oracle's 120 seeds pass with a stop, which was excluded before.
 
 - **A source whose times only a later stage finds** cannot look ahead, since that stage may have effects or need its step. All the sources of such a merge keep the leads by count, and their stop is as inexact as before.
 - **History that was sent to a running job** has no horizon while it comes, since a pause would make live records wait. Quiet partitions are read to their ends then, so any stop in that catch-up is inexact: 929 of 60,000 counts were wrong in one run (horizon-802).
-- **Times that are far out of order** have no prefix, and three wrong dates among 15 raise an offer. A stop then read the whole backlog, and a savepoint failed (horizon-801). So a stop gives up a partition of which it has read twice its offer, with a warning in the log. That bound has not been seen to help: with 60,000 shuffled records, a stop still gave them all, in 6.3 s.
+- **Times that are far out of order** have no prefix, and three wrong dates among 15 raise an offer. A stop then read the whole backlog, and a savepoint failed (horizon-801). Giving up a partition once a stop had read twice its offer was tried, and taken back: with 60,000 shuffled records a stop still gave them all, in 6.3 s.
 - **A partition that cannot be read** is given up by a stop after five seconds, with a warning in the log.
 - If a sender's watermark goes back during a merge, as when an idle partition wakes, all records behind one that it has released wait until it has come as far again.
 - A record that is read beyond the horizon, because those after it are earlier, may go on too soon at a stop.

@@ -80,8 +80,6 @@ struct Progress {
     ended_at_us: u64,
     /// In a stop, since when it has had nothing that could be read.
     starved_since_us: Option<u64>,
-    /// In a stop, how many more records it may read. If times are in order, it needs no more than it has offered.
-    allowance: Option<usize>,
     times: Times,
     is_behind: bool,
     /// A time that it had come to, and the clock then.
@@ -108,12 +106,6 @@ impl Progress {
         } else if !has_ended(self) && self.starved_since_us.is_some_and(|it| clock_us >= it + STOP_PATIENCE_US) {
             let partition = unread.partition;
             tracing::warn!("partition {partition} cannot be read, so features around this stop may lack its records");
-            self.ended_at_us = horizon_us;
-        } else if !has_ended(self) && self.allowance == Some(0) {
-            let partition = unread.partition;
-            tracing::warn!(
-                "times are too far out of order, so features around this stop may lack records of partition {partition}"
-            );
             self.ended_at_us = horizon_us;
         }
         has_ended(self)
@@ -251,7 +243,6 @@ impl BacklogReader {
                 0 => progress.lead.count(time_us),
                 _ => progress.passed += 1.0,
             }
-            progress.allowance = progress.allowance.map(|it| it.saturating_sub(1));
             self.read_to_us = self.read_to_us.max(time_us.min(backlog.horizon_us).min(step.input.clock_us));
             step.moments.set(index, moment);
         }
@@ -312,8 +303,6 @@ impl BacklogReader {
             let is_free = horizon_us == Backlog::ALL_READ_US;
             if !is_free || !progress.offers_all {
                 let offered = look.offer(offset, wanted);
-                progress.allowance =
-                    progress.allowance.or(Some(2 * offered.max(wanted))).filter(|_| self.stop.is_some());
                 limit = if is_free { limit } else { look.limit(offset, offered, horizon_us) };
             }
             if self.stop.is_some() && progress.ended_at_us >= horizon_us {
@@ -395,7 +384,7 @@ impl BacklogReader {
             }
             match self.stop {
                 Some(_) => have_ended &= progress.has_ended(unread, horizon_us, clock_us),
-                None => (progress.ended_at_us, progress.starved_since_us, progress.allowance) = (0, None, None),
+                None => (progress.ended_at_us, progress.starved_since_us) = (0, None),
             }
             self.partitions.insert(partition, progress);
         }
