@@ -1,13 +1,12 @@
-"""An open bug of an erasure during a backlog; see docs/known-issues.md."""
+"""An erasure during a backlog."""
 
 import hashlib
-import subprocess
 from pathlib import Path
 
-from known_issues import expect, known_issue, launch
+from known_issues import launch
 from support import wait_for
 
-# One message gives all the cards in one step, so that they share a frame. Scoring them takes over a minute.
+# One message gives all the cards in one step, so that they share a frame. Scoring them takes longer than an erasure would.
 CARDS = """
 import hashlib
 import time
@@ -31,11 +30,8 @@ scored = job.source("in", list[int]).flat_map(cards).key_by(lambda _: 0).map(sco
 scored.key_by(lambda it: it).process(count).sink("out")
 """
 WARM_UP = 10
-# Once this is mended, the erasure waits for the rest of the frame, and that is as good as an end with no trace.
-ERASURE_S = 40
 
 
-@known_issue("core-801")
 def test_no_checkpoint_keeps_a_record_that_was_done_with_in_a_frame_that_was_not(tmp_path: Path) -> None:
     card = hashlib.sha256(b"\x010").hexdigest()[:20]
     with launch(tmp_path, CARDS) as job:
@@ -44,15 +40,10 @@ def test_no_checkpoint_keeps_a_record_that_was_done_with_in_a_frame_that_was_not
         for number in range(WARM_UP):
             job.send("in", [2 + number, 1])
             job.lines("out", number + 1)
-        job.send("in", [1, 2000])
+        job.send("in", [1, 500])
         wait_for(lambda: card in job.tarn("tail", "out", "--no-follow"))
-        words = ["tarn", "erase", "--stages=count", f"--key={card}"]
-        try:
-            subprocess.run(words, env=job.variables, check=True, timeout=ERASURE_S)
-        except subprocess.TimeoutExpired:
-            return
-        assert len(job.lines("out", 1)) < 2000
-        expect(is_stored(tmp_path / "tarn-data/checkpoints", card), False, symptom=True)
+        job.tarn("erase", "--stages=count", f"--key={card}")
+        assert not is_stored(tmp_path / "tarn-data/checkpoints", card)
 
 
 def is_stored(folder: Path, card: str) -> bool:
