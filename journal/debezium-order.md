@@ -44,6 +44,10 @@ Where every repeat shows that it is one, no key may go back.
 | The second | 50,000 | 9 | 3,065 |
 | The present rules | 50,000 | 0 | 3,062 |
 
+It was then made stricter. It repeats batches with a snapshot's rows, renames tables and sends the source back, and a stop must name a message that has the manual's reason for it.
+The code of those last 50,000 failed 4 of its first 1,000 histories, and a later one showed [clients-801](bugs/clients-801-a-repeat-after-a-snapshot.md). The present code passes 3,200, of which 204 stop. It has not had 50,000.
+Its first runs met stops that the manual had not listed, and those were allowed and not mended: an update with a column left out comes after its row's deletion or truncation, and nothing proves it old. An update of a restored database looks the same.
+
 It has no exports and no timed source. Those have tests of their own.
 
 Each kind of message was also taken from the real connector for PostgreSQL. MySQL 9.6 with GTIDs and Debezium 3.4.1 was tried once, without schemas: eleven types, a truncation, an update of the key, and a repeat of all of it.

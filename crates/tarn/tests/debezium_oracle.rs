@@ -354,10 +354,16 @@ fn is_justified(error: &str, topic: &Topic, mix: Mix, progress: &Progress) -> Op
             }
         }
     } else if error.contains("has yet to arrive") {
-        let mut earlier = topic[partition].iter().take(offset);
-        let (inserted_at, _) = earlier.rfind(|(_, it)| it.key == message.key && value_of(it)["op"] == "c")?;
-        let ends = progress.ends_before.get(&(partition, *inserted_at))?;
-        value["op"] == "d" && truncations_elsewhere.any(|(at, offset, ..)| offset >= ends[at])
+        // The key may have moved since its transaction's insert.
+        let time_of = |value: &Value| ["ts_ms", "ts_us"].map(|name| value["source"][name].clone());
+        let is_own_insert = |other: &Value| other["op"] == "c" && time_of(other) == time_of(&value);
+        let mut inserts = all().filter(|(_, _, it, other)| it.key == message.key && is_own_insert(other));
+        value["op"] == "d"
+            && inserts.any(|(home, inserted_at, ..)| {
+                let ends = progress.ends_before.get(&(home, inserted_at));
+                let is_unread = |at: usize, offset| at != home && ends.is_some_and(|ends| offset >= ends[at]);
+                truncations().any(|(at, offset, _, other)| is_unread(at, offset) && is_of_own_table(&other))
+            })
     } else {
         let has_other_name =
             all().any(|(.., other)| !other.is_null() && other["source"]["table"] != value["source"]["table"]);
