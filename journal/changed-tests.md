@@ -918,7 +918,7 @@ It now does so too if the writer says that only after the thaw. It still demands
 
 | test | change | why |
 | --- | --- | --- |
-| The oracle of upgrades | Three jobs in ten take partial values, and are checked as before. In the rest a new frame must be exact or null, and a new window exact. It draws a longer frame, and rules whose stages are alike | Partial values are no longer the default |
+| The oracle of upgrades | Three jobs in ten take partial values, and are checked as before. In the rest a new frame must be exact or null, and a new window exact. A frame that has lost rows by consent may be null too. It draws a longer frame, and rules whose stages are alike | Partial values are no longer the default |
 | `test_a_row_that_has_waited_meets_the_new_condition_too`, `test_new_columns_and_rules_keep_all_other_state` and `test_a_changed_column_is_refused_until_…` | Their jobs take partial values. The last also asks for nulls without that | They read the values of a frame that has started empty |
 | `test_integers_stay_exact_…` | The sum and the least with a `Decimal` among the values are exact | They were floats, which is user-519 |
 | The expected failure of the column that is used too soon | It is in `test_sql_filling.py`, with a join of a minute | It now also shows that the upgrade passes once the rows have left |

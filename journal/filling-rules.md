@@ -50,7 +50,7 @@ The new version reads the last checkpoint's metas before the old one stops. A ch
 | That of ab14c33d | 80 | 36, of which 9 failed for a partial value or a refusal. The rest had `while_filling`, which it does not know |
 | This one, before the five fixes above | 240, with 480 upgrades and 236,139 rows | 0 |
 
-The oracle failed once by its own fault. It had not allowed a null in a row that only the whole frames give.
+After those fixes, 2 of 80 new seeds failed. In both, a column of a union was renamed with consent, and a frame that reads it was null for its range, as edits-805 asks. The oracle now allows that. It had also not allowed a null in a row that only the whole frames give.
 
 Each row of a frame looks its stage up in the gaps, which has not been timed. A frame of `ROWS` that an upgrade has added keeps one more count for each key.
 

@@ -38,6 +38,9 @@ class Over:
             return whole
         if dialect == "surest":
             least = self.text("least", takes_partial)
+            # It waits for the rows that have lacked a column which it reads.
+            if self.has_lost_rows and not takes_partial and range_s not in (10, 30):
+                return "NULL::BIGINT"
             if self.started_s is None or takes_partial:
                 return least
             start = f"TIMESTAMP '{START + timedelta(seconds=self.started_s + range_s)}'"
@@ -148,7 +151,7 @@ class Version:
     def withholds(self, name: str) -> bool:
         """Whether a frame that gives a column of this name may be null."""
         overs = [it.over for it in self.rules] if name == "total" else [self.overs.get(name)]
-        return not self.takes_partial and any(it and it.started_s is not None for it in overs)
+        return not self.takes_partial and any(it and (it.started_s is not None or it.has_lost_rows) for it in overs)
 
     def alone(self) -> list[Rule]:
         """The rules that have tables of their own. The first rule is never edited."""

@@ -1,11 +1,10 @@
-"""Open bugs of the checks of upgrades, and of SQL rules that fill; see docs/known-issues.md."""
+"""What one upgrade of a SQL job has left open holds through the next, on real processes."""
 
 import contextlib
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from pathlib import Path
 
-from known_issues import expect, known_issue
 from support import Launcher
 
 TABLES = """SET name = 'job'; CREATE TABLE t (id BIGINT, card BIGINT, at TIMESTAMP, WATERMARK FOR at AS at);
@@ -49,7 +48,6 @@ def started(folder: Path, sql: str) -> Iterator[SqlJob]:
         yield SqlJob(launcher)
 
 
-@known_issue("edits-801")
 def test_a_frame_that_has_filled_stays_full_when_partial_values_are_taken_back(tmp_path: Path) -> None:
     rule = f"INSERT INTO o SELECT 'a', {COUNT('ROWS 1')} FROM t;"
     with started(tmp_path, TABLES) as job:
@@ -59,10 +57,9 @@ def test_a_frame_that_has_filled_stays_full_when_partial_values_are_taken_back(t
         assert job.numbers(3) == [1, 2, 2]
         job.upgrade(TABLES + rule)
         job.send(range(5, 7))
-        expect(job.numbers(5)[3:], [2, 2], symptom=[None, 2])
+        assert job.numbers(5)[3:] == [2, 2]
 
 
-@known_issue("edits-802")
 def test_a_column_of_two_new_fields_does_not_hold_up_the_next_upgrade(tmp_path: Path) -> None:
     joined = "FROM t JOIN t u ON u.id = t.id + 1 AND u.at BETWEEN t.at AND t.at + INTERVAL '30' DAY;"
     wider = TABLES.replace("card BIGINT", "card BIGINT, email TEXT, phone TEXT")
@@ -72,10 +69,9 @@ def test_a_column_of_two_new_fields_does_not_hold_up_the_next_upgrade(tmp_path: 
         job.upgrade(second)
         job.launcher.tarn("checkpoint")
         third = second + "CREATE TABLE p (id BIGINT); INSERT INTO p SELECT id FROM t;"
-        expect(job.upgrade(third, "may still wait in o.join-u"), "accepted", symptom="refused")
+        job.upgrade(third)
 
 
-@known_issue("edits-803")
 def test_a_rule_keeps_its_frame_when_it_takes_the_label_that_another_has_had(tmp_path: Path) -> None:
     counted = "(SELECT id, " + COUNT("RANGE INTERVAL '30' DAY") + " AS n FROM t)"
     old, young = (f"INSERT INTO o SELECT '{{}}', n FROM {counted} WHERE {it};".format for it in ["id >= 0", "n > 1000"])
@@ -86,10 +82,9 @@ def test_a_rule_keeps_its_frame_when_it_takes_the_label_that_another_has_had(tmp
         assert job.numbers(1) == [1]
         job.upgrade(TABLES + old("high") + young("critical"), "nothing shows which")
         job.send([2, 3])
-        expect(job.numbers(3), [1, 2, 3], symptom=[1, None, None])
+        assert job.numbers(3) == [1, 2, 3]
 
 
-@known_issue("edits-804")
 def test_a_new_frame_is_withheld_though_the_last_upgrade_has_shortened_the_lag(tmp_path: Path) -> None:
     count = COUNT("RANGE INTERVAL '2' MINUTE")
     with started(tmp_path, TABLES.replace("AS at)", "AS at - INTERVAL '1' HOUR)")) as job:
@@ -97,10 +92,9 @@ def test_a_new_frame_is_withheld_though_the_last_upgrade_has_shortened_the_lag(t
         job.upgrade(TABLES)
         job.upgrade(f"{TABLES} INSERT INTO o SELECT 'a', {count} FROM t;")
         job.send(range(3, 6))
-        expect(job.numbers(2), [None, None], symptom=[1, 2])
+        assert job.numbers(2) == [None, None]
 
 
-@known_issue("edits-805")
 def test_a_new_frame_waits_for_the_new_aggregate_that_it_reads(tmp_path: Path) -> None:
     view = """CREATE VIEW hourly AS SELECT window_time, count(*) AS n {}
         FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(at), INTERVAL '1' HOUR)) GROUP BY window_start, window_time;
@@ -110,10 +104,9 @@ def test_a_new_frame_waits_for_the_new_aggregate_that_it_reads(tmp_path: Path) -
         job.send([5])
         job.upgrade(TABLES + view(", sum(card) AS spent") + rule)
         job.send(range(65, 365, 60))
-        expect(job.numbers(3), [None, None, None], [None, None, 3], symptom=[None, None, 2])
+        assert job.numbers(3) in ([None, None, None], [None, None, 3])
 
 
-@known_issue("edits-806")
 def test_a_new_aggregate_decides_nothing_while_a_session_from_before_it_is_open(tmp_path: Path) -> None:
     sessions = "TABLE(SESSION(TABLE t PARTITION BY card, DESCRIPTOR(at), INTERVAL '2' MINUTE))"
     query = f"SELECT 'a', count(*) FROM {sessions} GROUP BY card, window_start"
@@ -125,4 +118,4 @@ def test_a_new_aggregate_decides_nothing_while_a_session_from_before_it_is_open(
         job.launcher.tarn("checkpoint")
         job.upgrade(rule("sum(id) > 0"), "may still wait")
         job.send([100, 200])
-        expect(job.numbers(1), [10], symptom=[1])
+        assert job.numbers(1) == [10]
