@@ -15,5 +15,5 @@ To start with: [recovery](recovery.md), [against Flink](against-flink.md) and [t
 | Many machines | [relays and the tree](relays-and-tree.md), [stepping in phase](in-phase.md), [frames that go on when released](released-frames.md), [the tick of a very large job](tick-at-width.md), [a takeover in a wide job](a-wide-takeover.md), [a payment's wait](where-the-wait-goes.md), [faults](separate-machines.md), [two hundred machines](two-hundred-machines.md), [the target](the-target.md), [where its time goes](where-the-time-goes.md), [starts and rollbacks at width](starts-and-rollbacks-at-width.md), [a tenth of it](tenth-scale.md), [what grows with the workers](a-thousand-workers.md), [zones](zones.md), [a source beside the task that it feeds](partners.md) |
 | Operating | [one history for each output](one-history.md), [draining](draining.md), [edits of state](editing-state.md), [swapping a model](swapping-models.md), [checking Python's state in an upgrade](forms.md), [going back](going-back.md), [who may join](joining.md), [`helm upgrade` alone](kubernetes.md), [stopping for new code](stopping-points.md), [upgrades that move no state](upgrades.md), [rows that wait through one](waiting-rows.md), [saved jobs that outlive releases](saved-jobs.md), [savepoints, and rescaling that reads once](savepoints.md), [backfills](backfills.md), [their boundary](declared-boundary.md), [their one queue](backfill-moments.md) and [their reader](one-reader.md), [a way out of every failure](ways-out.md), [watching](watching.md), [counts and hot keys](counting.md), [a key's state](queryable-state.md), [showing keys, and finding them again](spelling-keys.md), [request and reply](serving.md), [the order of requests](order-of-requests.md), [TLS](tls.md), [renewing certificates](renewing-certificates.md), [floods](floods.md), [jobs from the manual alone](a-new-user.md), [the first build](first-build.md), [compiling a job](compiling-a-job.md), [a quick `make test`](continuous-integration.md), [the fraud example](the-fraud-example.md) |
 | The code and its documents | [one restructuring before five reworks](layout.md), [splitting the runtime](splitting-the-runtime.md), [failures have a type](typed-failures.md), [a short manual](documents.md), [a manual for newcomers](a-manual-for-newcomers.md), [what the fixes since 72ae7e51 cost](cost-of-right-answers.md) |
-| Finding bugs | [a page for each, fixed or open](bugs), [open ways to lose data](open-losses.md), [tests that were changed](changed-tests.md), [a test of writes in turn](test-of-writes-in-turn.md), [the simulator](simulator.md), [real faults](fault-suite.md), [fuzzing](fuzzing.md), [overflow checks](overflow-checks.md), [the audits](audit.md), [that of the Kafka sink](audit-of-the-sink.md), [the campaign under load](audit-under-load.md), [checking patches and savepoints](audit-of-patches.md), [checking serving](audit-of-serving.md), [failovers, tokens and gateways](failovers-tokens-and-gateways.md), [checking SQL, lenders and models](audit-of-sql-and-lenders.md), [checking features that fill, and an erasure](audit-of-filling.md), [going back and `tarn recover`](audit-of-recovery-tools.md), [the operator's tools while records wait](audit-of-tools-and-waits.md), [the checks of upgrades](audit-of-upgrade-checks.md), [event time under faults](audit-of-event-time.md), [one answer in every mode](audit-of-one-answer.md), [checking Debezium's tables](audit-of-debezium.md), [checking edits and values](audit-of-edits-and-values.md), [checking keepers and erasures](audit-of-keepers.md), [checking snapshots, columns and failovers](audit-of-clients.md), [writes, erasures and disks under faults](audit-of-writes-erasures-and-disks.md) |
+| Finding bugs | [a page for each, fixed or open](bugs), [open ways to lose data](open-losses.md), [tests that were changed](changed-tests.md), [a test of writes in turn](test-of-writes-in-turn.md), [the simulator](simulator.md), [real faults](fault-suite.md), [fuzzing](fuzzing.md), [overflow checks](overflow-checks.md), [the audits](audit.md), [that of the Kafka sink](audit-of-the-sink.md), [the campaign under load](audit-under-load.md), [checking patches and savepoints](audit-of-patches.md), [checking serving](audit-of-serving.md), [failovers, tokens and gateways](failovers-tokens-and-gateways.md), [checking SQL, lenders and models](audit-of-sql-and-lenders.md), [checking features that fill, and an erasure](audit-of-filling.md), [going back and `tarn recover`](audit-of-recovery-tools.md), [the operator's tools while records wait](audit-of-tools-and-waits.md), [the checks of upgrades](audit-of-upgrade-checks.md), [event time under faults](audit-of-event-time.md), [one answer in every mode](audit-of-one-answer.md), [checking Debezium's tables](audit-of-debezium.md), [checking edits and values](audit-of-edits-and-values.md), [checking keepers and erasures](audit-of-keepers.md), [checking snapshots, columns and failovers](audit-of-clients.md), [checking new refusals and cached values](audit-of-new-refusals.md), [writes, erasures and disks under faults](audit-of-writes-erasures-and-disks.md) |
 | Measuring | [the baseline](baseline.md), [what the fixes cost](what-the-fixes-cost.md), [judging a run](judging-from-outside.md), [a peak and a peer](measuring-a-peer.md), [against Flink](against-flink.md), [the figures of this release](figures-of-a-release.md), [against f3504233](against-f3504233.md) |
