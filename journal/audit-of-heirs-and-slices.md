@@ -2,7 +2,7 @@
 
 These are tests of [reserves](reserves.md), [bounded steps](bounded-steps.md) and the mended imports, with real processes of an unoptimised build of 6965e4c3, on three cores.
 
-They found [heirs-801](bugs/heirs-801-a-large-record-lengthens-a-step.md), [802](bugs/heirs-802-no-consent-after-a-failed-import.md) and [803](bugs/heirs-803-the-start-of-a-failed-import.md).
+They found [heirs-801](bugs/heirs-801-a-large-record-vouched-for-small-ones.md), [802](bugs/heirs-802-no-consent-after-a-failed-import.md) and [803](bugs/heirs-803-the-start-of-a-failed-import.md).
 
 ## What held
 

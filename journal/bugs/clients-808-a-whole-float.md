@@ -7,7 +7,7 @@
 
 **Cause.** `json_populate_record` gives a number's text to the column's type, and that of an integer takes no point. `fit` in `postgres/values.rs` has no case for integers.
 
-**Fix.** `postgres/integers.rs` rounds such a number exactly, with a half going away from zero, as the server rounds a literal. A decimal comes as text, so text that is such a number is rounded too, as a `numeric(9, 0)` would round it.
+**Fix.** `postgres/integers.rs` rounds such a number exactly, with a half going away from zero, as the server rounds a literal. A decimal comes as text, so text that is such a number is taken too, if it is whole. A first form rounded that, and made one row of the keys `"1.1"` and `"1.2"`.
 
 **Test.** `test_a_number_with_a_point_is_rounded_for_a_column_of_integers` in `python/tests/test_postgres.py`, and that file's unit test.
 

@@ -9,8 +9,9 @@ pub(super) fn may_need_rounding(json: &str) -> bool {
     json.as_bytes().windows(2).any(|pair| pair[0].is_ascii_digit() && matches!(pair[1], b'.' | b'e' | b'E'))
 }
 
-/// The integer that is nearest to such a number, with a half going away from zero, as the server rounds it. The JSON may be
-/// text, as a decimal is. It gives nothing for any other value, or one that is far too large, and the server judges those.
+/// The integer that is nearest to such a number, with a half going away from zero, as the server rounds it. The JSON may
+/// be text, as a decimal is, but must then be whole: "1.1" and "1.2" may be two keys. It gives nothing for any other
+/// value, or one that is far too large, and the server judges those.
 pub(super) fn rounded(json: &str) -> Option<i128> {
     let number = Some(json.trim_matches('"')).filter(|it| may_need_rounding(it))?;
     let (sign, size) = number.strip_prefix('-').map_or((1, number), |size| (-1, size));
@@ -20,6 +21,9 @@ pub(super) fn rounded(json: &str) -> Option<i128> {
     let point = whole.len() as isize + isize::from(exponent.parse::<i16>().ok()?);
     let digit =
         |place: isize| i128::from(usize::try_from(place).ok().and_then(|it| digits.get(it)).map_or(0, |it| *it));
+    if json.starts_with('"') && (point.max(0)..digits.len() as isize).any(|place| digit(place) > 0) {
+        return None;
+    }
     let floor = (0..point).try_fold(0_i128, |sum, place| sum.checked_mul(10)?.checked_add(digit(place)))?;
     Some(sign * floor.checked_add(i128::from(digit(point) >= 5))?)
 }
@@ -41,7 +45,7 @@ fn numbers_are_rounded_exactly_and_all_else_is_left() {
     for (json, expected) in numbers {
         assert_eq!(rounded(json), Some(expected), "{json}");
     }
-    for json in ["7", "null", "1e300", "\"0x1e5\"", "\"1.2.3\"", "\"1e\"", "[1.5]", "\"NaN\""] {
+    for json in ["7", "null", "1e300", "\"0x1e5\"", "\"1.2.3\"", "\"1e\"", "[1.5]", "\"1.1\"", "\"NaN\""] {
         assert_eq!(rounded(json), None, "{json}");
     }
 }
