@@ -947,3 +947,7 @@ It now does so too if the writer says that only after the thaw. It still demands
 
 - The tests in `step_budget.rs` pass `Budget::note` a `Load`, which also has the step's records. Their figures and assertions are as they were.
 - The expected failures of limits-502 to 506, 510, 511 and 512 are now plain tests in `test_limits.py`. That of limits-508 waited for memory to grow over twelve models. `test_replaced_models.py` instead waits for the first three that were set to be freed, and runs in CI.
+
+## An erasure that asks
+
+The erasures of `crates/tarn-cli/tests/cli/edits.rs` give `--any-kind`, since their card is also a key of broadcast state. They assert the same.

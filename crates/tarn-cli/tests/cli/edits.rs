@@ -108,7 +108,8 @@ impl Site {
     }
 
     fn erase_card(&self) -> String {
-        let said = outcome(&mut self.launcher.tarn(&format!("erase --all-stages --key {}", key_of(ERASED))), "");
+        let said =
+            outcome(&mut self.launcher.tarn(&format!("erase --all-stages --any-kind --key {}", key_of(ERASED))), "");
         said.unwrap_or_else(|complaint| complaint.lines().last().unwrap().to_owned())
     }
 
@@ -220,7 +221,7 @@ fn it_also_leaves_state_that_is_spilled_and_rescaled_though_workers_and_the_lead
         (100..1100).map(|card| json!({"card": card, "cents": -16_000, "second": EPOCH_S, "turn": 0})),
     );
     let erase = |site: &Site| {
-        let body = json!({"keys": [key_of(ERASED)], "all_stages": true});
+        let body = json!({"keys": [key_of(ERASED)], "all_stages": true, "any_kind": true});
         let again = site.post("/admin/erase", &body).1["again"].as_str().unwrap().to_owned();
         let await_news = |news: &str| {
             eventually(news, || {
