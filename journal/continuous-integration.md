@@ -82,6 +82,11 @@ On two cores `make test` has run only on a toy workspace. By the sums above it t
 Now a cluster case has eight cores, and a local case four. `tarn/jobs` and the test that compiles a new project are built in the first stage, so nothing compiles beside a suite. That takes back two rows of the table above. No case's limits, timing or load have changed.
 Two of the causes were in Tarn and not in the tests: [locks that the event loop shared with threads of low priority](priority-inversion.md), and checkpoints that kept an erased key's frames.
 
+## A fourth round: two cores for each test
+
+[Three tests with brokers failed by chance](bugs/ci-801-three-tests-failed-by-chance.md) while their shards were up to 95% busy. Python's tests, the command's and Kafka's now run four at a time on eight cores, where Python's shards were 50 to 70% busy.
+The suites took 20 minutes in one run, where they had taken 14. Longer waits in the tests were turned down, since those would also hide a slow start.
+
 ## `make perf`
 
 An edit in the runtime took three minutes to reach a benchmark. The profile `perf` is `release` with incremental compilation and 256 units, and the target builds only Kestrel, `tarn` and `tarn-bench`.
